@@ -88,8 +88,10 @@ sanitized:
 		-DCMAKE_C_FLAGS_SANITIZE="-O1 -g1 $(SANITIZERS)" -DLANTERNHALL_MEET=ON
 	$(call compile,build-sanitize)
 
+# LEAVE_OUT names a label of cmake/slow_tests.cmake.
 virtual-time-tests:
-	$(call ctest,$(BUILD)) --parallel $(JOBS) --timeout $(TIMEOUT_S) --label-exclude real-time
+	$(call ctest,$(BUILD)) --parallel $(JOBS) --timeout $(TIMEOUT_S) \
+		--label-exclude 'real-time$(if $(LEAVE_OUT),|$(LEAVE_OUT))'
 
 cpu-bound-tests:
 	$(call pytest,$(BUILD)) -m cpu_bound --numprocesses $(JOBS) --timeout $(TIMEOUT_S)

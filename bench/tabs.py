@@ -2,7 +2,10 @@
 
 By default the load shares this machine with the servers. To spread them over a closed network, run
 the same command on each of --machines, with one --start-at, and its own --machine and --out. Then
-give those files to --report."""
+give those files to --report.
+
+If some events were not read back, a run with --keep can be repeated with --again. That starts all
+servers on their kept stores, and reads only the calls that failed."""
 
 import argparse
 import gzip
@@ -31,14 +34,16 @@ def play(options: argparse.Namespace) -> list[Second]:
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     count = SERVERS * math.ceil(len(options.weights) / options.servers_each)
-    with TemporaryDirectory(dir=options.folder) as folder, Loopback() as network:
+    with TemporaryDirectory(dir=options.folder) as temporary, Loopback() as network:
+        folder = options.keep or Path(temporary)
+        folder.mkdir(parents=True, exist_ok=True)
         if options.machines:
-            plan = Plan(options, [*map(gethostbyname, options.machines[:count])], Path(folder))
+            plan = Plan(options, [*map(gethostbyname, options.machines[:count])], folder)
             if options.machine < count:
                 return play_servers(plan, options.machine)
             return play_load(plan, options.machine - count, len(options.machines) - count,
                              gethostbyname(options.machines[options.machine]))
-        plan = Plan(options, [network.add_host().ip for _ in range(count)], Path(folder))
+        plan = Plan(options, [network.add_host().ip for _ in range(count)], folder)
         with ThreadPoolExecutor(count) as pool:
             servers = [pool.submit(play_servers, plan, each) for each in range(count)]
             return play_load(plan, 0, 1) + [each for part in servers for each in part.result()]
@@ -75,6 +80,8 @@ def server_rows(phase: str, seconds: list[Second]) -> list[list[object]]:
                      int(max(second["most_pages"] for second in part)),
                      f"{rate(part, 'page_messages_total'):.0f}",
                      f"{rate(part, 'signals_total'):.0f}",
+                     *(f"{rate(part, name):.0f}"
+                       for name in ("http_connections_total", "http_shed_total")),
                      " + ".join(f"{1000 * rate(part, f'{each}_s'):.1f}" for each in programs),
                      f"{1000 * busiest:.0f}",
                      f"{rate(part, *(f'{each}_s' for each in programs)) / last['cores']:.1%}",
@@ -116,18 +123,23 @@ def report(seconds: list[Second]) -> bool:
                  "the load's lag", "its cores"],
                 [tabs_row(*each) for each in phases.items()])
     print_table(["phase", "part", "calls", "sockets", "most at one", "messages/s", "signals/s",
+                 "handshakes/s", "shed/s",
                  "CPU ms/s, with the proxy", "in the busiest second", "of its machine",
                  "the machine's busy share", "MiB", "cores stolen"],
                 [row for each in phases.items() for row in server_rows(*each)])
     if "returning" in phases:
         print_return(phases["calm"], phases["returning"])
+    for failure in (second for second in seconds if "outcome" in second):
+        print(f"Call {failure['call']} of {failure['part']}: {failure['outcome']}, at the indexes",
+              f"{failure['indexes']}. Its reader was {failure['readers_state']}.")
     verdicts = [second for second in seconds if "lost" in second]
-    total: dict[str, int] = {name: sum(each[name] for each in verdicts)
-                             for name in ("acknowledged", "lost", "conflicts", "unanswered")}
+    total: dict[str, int] = {
+        name: sum(each[name] for each in verdicts)
+        for name in ("acknowledged", "lost", "unread", "conflicts", "unanswered")}
     print(", ".join(f"{count} {name}" for name, count in total.items()))
     expected: int = max(second.get("expected", 1) for second in seconds)
     print(f"{len(verdicts)} of the load's {expected} processes gave a verdict.")
-    return len(verdicts) == expected and total["lost"] + total["conflicts"] == 0
+    return len(verdicts) == expected and total["lost"] + total["unread"] + total["conflicts"] == 0
 
 
 def main() -> None:
@@ -151,7 +163,8 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=30, help="of calm")
     parser.add_argument("--dead-s", type=int, default=30, help="with 0, no server dies")
     parser.add_argument("--return-s", type=int, default=90)
-    parser.add_argument("--patience", type=int, default=140, help="seconds for reading back")
+    parser.add_argument("--patience", type=int, default=600,
+                        help="seconds after which a call that has not been read back is given up")
     parser.add_argument("--seed", type=int, default=randrange(1, 10**9), help="of the calls")
     parser.add_argument("--load-options", default="", help="further ones for tab_load")
     parser.add_argument("--program", type=Path, default=PROGRAM)
@@ -159,6 +172,8 @@ def main() -> None:
     parser.add_argument("--page", type=Path, default=BUILD / "page")
     parser.add_argument("--certificate", type=Path, help="with its key, if openssl is not there")
     parser.add_argument("--folder", default=str(BUILD), help="on the disk to be measured")
+    parser.add_argument("--keep", type=Path, help="a folder for the stores, which is not removed")
+    parser.add_argument("--again", action="store_true", help="read the kept run's failed calls")
     parser.add_argument("--machines", nargs="+", help="their names or addresses, servers first")
     parser.add_argument("--machine", type=int, default=0, help="this one's place there, from 0")
     parser.add_argument("--start-at", type=float, help="the Unix time at which tabs first arrive")
@@ -167,6 +182,8 @@ def main() -> None:
     options = parser.parse_args()
     if options.machines and not (options.out and options.start_at):
         parser.error("--machines needs --out and --start-at")
+    if options.again and not options.keep:
+        parser.error("--again needs --keep")
     options.start_at = options.start_at or time.time() + STARTING_S
     if options.report:
         seconds = [each for file in options.report

@@ -23,6 +23,7 @@ SAMPLES = ROOT / "packaging/samples"
 SETTLING_S = 45  # in which tabs close the sockets that they needed only to join
 SERVERS = 3  # of a group
 ENDING_S = 12  # in which the last lines are answered
+READERS_PAUSE_S = 40  # the longest time in which one who is still to read may hold no socket
 # Nothing here may ask a certificate authority, or open a port for administration.
 CADDYFILE = """{{
     auto_https off
@@ -68,6 +69,8 @@ class Plan:
                        + ["settling"] * SETTLING_S
                        + ["calm"] * options.seconds + ["one dead"] * options.dead_s
                        + ["returning"] * (options.return_s if options.dead_s else 0))
+        if options.again:
+            self.phases = []
 
     def machine_of(self, place: int) -> int:
         group, position = divmod(place, SERVERS)
@@ -159,9 +162,10 @@ class Plan:
             homes = ["--first-home", ip] if ip.startswith("127.") else []
         return [options.load, PAGE_URL, "--page-dir", options.page,
                 "--page-addresses", *(self.address(place, HTTPS_PORT) for place in page_places),
-                "--calls", len(range(number, options.calls, options.processes)),
-                "--waiting", options.waiting // options.processes,
-                "--earlier-s", options.earlier_s,
+                *(["--read-again", self.folder / f"load-{number}"] if options.again else
+                  ["--calls", len(range(number, options.calls, options.processes)),
+                   "--waiting", options.waiting // options.processes]),
+                "--earlier-s", options.earlier_s, "--patience-s", options.patience,
                 "--arrive-s", options.arrive_s, "--seconds", len(self.phases),
                 "--seed", options.seed + number, *homes,
                 # Through a proxy a browser uses HTTP/2, and so one connection.
@@ -216,9 +220,9 @@ def play_servers(plan: Plan, machine: int) -> list[Second]:
         time.sleep(ENDING_S)
         reading_ends = time.time() + plan.options.patience
         empty_for = 0
-        while time.time() < reading_ends and not (position == 2 and plan.options.dead_s):
-            # Readers who find a server too busy come back within this time.
-            if (empty_for := 0 if metrics().get("pages") else empty_for + 1) > 15:
+        while time.time() < reading_ends and not (position == 2 and "one dead" in plan.phases):
+            # A server that is too busy to answer is not empty.
+            if (empty_for := empty_for + 1 if metrics().get("pages") == 0 else 0) > READERS_PAUSE_S:
                 break
             time.sleep(1)
     return seconds
@@ -241,7 +245,8 @@ def merged(lines: list[Second]) -> Second:
 def play_load(plan: Plan, place: int, machines: int, ip: str | None = None) -> list[Second]:
     time.sleep(max(0, plan.options.start_at - time.time()))
     numbers = range(place, plan.options.processes, machines)
-    files = [plan.folder / f"load-{number}" for number in numbers]
+    files = [plan.folder / f"{'again' if plan.options.again else 'load'}-{number}"
+             for number in numbers]
     with Loopback() as network:
         loads = []
         for number, file in zip(numbers, files):
@@ -257,6 +262,6 @@ def play_load(plan: Plan, place: int, machines: int, ip: str | None = None) -> l
     part = {"part": f"load {place + 1}"}
     seconds = [merged(list(lines)) | part | {"phase": phase}
                for phase, *lines in zip(plan.phases, *outputs) if all("tabs" in x for x in lines)]
-    verdicts = [lines[-1] | part | {"phase": "read"} for lines in outputs
-                if lines and "lost" in lines[-1]]
+    verdicts = [line | part | {"phase": "read"} for lines in outputs for line in lines
+                if "lost" in line or "outcome" in line]
     return [*seconds, *verdicts, part | {"phase": "read", "expected": plan.options.processes}]

@@ -10,7 +10,7 @@ set(slow_tests
     "RandomFaults|Shipped.EndsWithNoViolation/gallery"
     "ARelayOfManyLayeredCameras"
     "HostLoss.AStallOfAnyLength"
-    "Shipped"
+    "Shipped|OutageOfEveryServer"
     "BusyChat"
     "Random(Copies|Meetings)|DevicesAtRandom|ACappedUplink.DrainsAQueue|DeepQueues|UnheardMembers"
     "SilentCrowd"
@@ -19,6 +19,18 @@ set(slow_tests
     "HomeLinks.ACallBehindOneBottleneck"
     "KnownIssue.(AThinHouse|ChildrenLeave|AnUploadStops|AHostThatHears)"
     "Homes\\.")
+# These slow tests measure a rate over many calls, or repeat another test's kind of work at a larger
+# size or on more seeds. Under the sanitizers they would take two minutes of every core, so a run that
+# also tests the optimised build leaves them to that build.
+string(JOIN "|" volume_tests
+       "Shipped" "OutageOfEveryServer" "ChatsASecond/" "BusyChat.NoLineWaits" "BusyChatAtOnce"
+       "LongBursts.OnEveryLink" "^DeepQueues" "UnheardMembers.Replace"
+       "ASharedLink.IsNotOverfilled")
+# One of each kind of workload among them stays with the sanitizers.
+string(JOIN "|" samples_of_volume
+       "Shipped.EndsWithNoViolation/(real_calls|pages|top_of_the_hour|homes|half_finished) "
+       "Shipped.EndsWithNoViolation/(endings|handoff|cellular|thin_listeners|regional_outage) "
+       "BusyChatAtOnce.*/1( |$)")
 
 list(JOIN slow_tests "|" slow)
 list(FILTER discovered_tests INCLUDE REGEX "${slow}")
@@ -29,7 +41,11 @@ foreach(pattern IN LISTS slow_tests)
   list(FILTER discovered_tests EXCLUDE REGEX "${pattern}")
   list(FIND threaded_tests "${pattern}" threaded)
   foreach(test IN LISTS tests)
-    set_tests_properties("${test}" PROPERTIES LABELS slow COST ${cost})
+    set(labels slow)
+    if(test MATCHES "${volume_tests}" AND NOT test MATCHES "${samples_of_volume}")
+      list(APPEND labels volume)
+    endif()
+    set_tests_properties("${test}" PROPERTIES LABELS "${labels}" COST ${cost})
     if(threaded GREATER_EQUAL 0)
       set_tests_properties("${test}" PROPERTIES PROCESSORS 4)  # as kThreads in tests/sim
     endif()

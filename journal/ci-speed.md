@@ -165,3 +165,18 @@ they do not include. Compiling sources together has the same weakness. Either wo
 
 The browser tests ran twice with the same page, once against each build of the server. They now run against the sanitized server, which is
 the slower and the more watchful one. Four files of them still run against both.
+
+## Leaving volume to one build
+
+In the quick build, the tests on virtual time took 3,000 CPU-seconds, and a dozen suites had 1,200 of them. Those play every shipped scenario, measure a rate over many calls, or repeat a flood on sixteen seeds. A run that tests both builds now leaves most of them to the optimised one, and keeps a sample of each kind under the sanitizers. The WebAssembly build skips the same kinds of story.
+
+| CPU-seconds | before | after, with about forty more tests |
+| --- | --- | --- |
+| Sanitized tests | 9,802 | 8,821 |
+| WebAssembly tests, with their build | 3,682 | 3,232 |
+
+The gain is a third of what we had estimated from the quick build. Each figure is of one run, on different days, and the product changed between them.
+
+This does drop checks, since a memory error that only a skipped workload reaches is now found only by `make sanitize`. We did not compare coverage. We kept the random tests and the slices of the search under the sanitizers, and in the first run those slices found a conversion of infinity to a duration.
+
+We did not let clang-tidy run beside the tests of real processes, because those wait for a calm machine. A cold run has not been timed since. With everything built, a run takes 1,137 s. The saving is about 45 s of 1,668, so a cold run still misses 25 minutes.

@@ -98,3 +98,8 @@ tree has shed it again.
 With a cap of two children, about one change of host in 3,000 still leaves someone late for a second. In those
 traced, another move had just taken a seat that the plan counted on, or the tree was at the deadline already.
 The plan moves only the host's own children. It is now [made again when a seat is taken](few-seats.md).
+
+## Trading places
+When distant members hold all of the root's slots, a near member below one of them crosses the distance twice. The planner cannot help, because it first moves the distant member aside, and that one has nowhere to wait in time. Advice cannot either, since a planned move to a feed that is 600 ms behind is given up.
+
+So the two change places in one step, as an orphan and a leaf already do. The late member asks the root, and each checks on its own map that the latest member of both subtrees gains 100 ms, and that the distant one stays in time or loses no more than 40 ms. In the story, the late member hears again after 2.2 to 3.7 s, where it never did. The distant one has a single gap of 640 ms, which is its round trip.

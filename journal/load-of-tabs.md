@@ -189,3 +189,66 @@ then, so a reader may only have been late, but nothing shows that. The disks wer
 handshakes. A fifth of the load's machines lagged too. Without those, a write's p99 was 524 ms while the servers were dead, and 1,919 as they returned.
 
 The servers' own 25 to 33 cores would fit into 48. But the rehearsals with 48 did not hold on these machines, and nothing here says what machines without a virtual network would do.
+
+## The full size again
+
+[The gateway now serves newcomers last](overload-of-handshakes.md), and the load tells a lost event from a late one. One machine cannot show what that does to 600,000 tabs, so the question for many machines is this:
+
+**With 40,000 calls at 32 groups, when a third of the servers die and return, is every acknowledged event read back, and is a write's p99 under 1 s? Does that hold with the target's 48 cores for the servers?**
+
+A rehearsal with a sixteenth of the load comes first, with two servers held to each core. If it does not hold, the full run gets 96 cores as before.
+
+The first rehearsal showed that tabs' repeats overload a server that returns. A second one asks whether the mend for that holds on one core.
+
+### Lost, or late
+
+A reader now ends with a line of its own. Events are applied in order, so whatever is missing once that line has been applied is lost, and so it is if the servers say that the call must be reopened. Anything else is only unread. The load names each such call with its indexes and
+its reader's last events. With `--keep` the stores outlive the run, and `--again` reads only those calls from them.
+
+The 41 events were not reproduced, so their fate stays unknown. The three runs below read back all of 3,704,675 events, and two of them had groups that were overloaded for a minute or more. The earlier run's readers had 70 s at servers that were still overloaded. Its servers also took
+metrics that did not come for an empty server, and stopped after 16 such answers in a row. Either could explain it, and both are mended.
+
+### The rehearsals
+
+Each had 2,500 calls at two groups, on three machines, with both of a machine's servers held to one core. That is the target's share.
+
+| a write's p99, ms | tabs arrive | one server is dead | it returns | failed joins | events read back |
+| --- | --- | --- | --- | --- | --- |
+| With handshakes at a lower priority | 270 | 538 | 20,514 | 85 | all of 204,509 |
+| And with [fewer repeats](repeats-under-overload.md) | 236 | 160 | 226 | 0 | all of 206,611 |
+
+### 600,578 tabs on 48 cores
+
+It had 32 groups on 48 machines, and each machine's two servers were held to one of its four cores. The others carried the virtual network, and with it some of the kernel's work of receiving. So it is still not two groups of large machines. The load took 128 machines of eight
+cores, with seed 880301. The program had no link-time optimisation, and lacked only the last change to a host's objections. The machines' hosts took 2 to 3 of the 48 cores, and such machines' speeds differ by up to a factor of two. With its rehearsals, the run took 432 core-hours.
+
+| 40,000 calls | tabs | a join beside the servers: median; p99, ms | a join at the tab | a write | the servers' CPU, cores | a server's core is busy: median; most |
+| --- | --- | --- | --- | --- | --- | --- |
+| The first half arrives in 300 s | 307,721 | 131; 546 | 558; 1,029 | 98; 133 | 24 | 63%; 80% |
+| The second half in 300 s | 600,161 | 136; 548 | 564; 1,079 | 105; 155 | 30 | 81%; 93% |
+| Calm | 600,578 | 142; 305 | 571; 841 | 106; 146 | 23 | 61%; 83% |
+| 32 servers are dead | 600,578 | 158; 785 | 578; 1,291 | 110; 434 | 21 | 85%; 96% |
+| They return | 600,580 | 149; 20,003 | 581; 20,003 | 107; 583 | 28 | 71%; 99% |
+
+**All 3,293,555 acknowledged events were read back,** through the server that had died and one other. None differed. A core's busy share includes the kernel's work and the benchmark's own sampling.
+
+**Two of the 32 groups collapsed, and had not recovered 90 s after the return.** They shared three machines. One was the dead one, and a second lost half of its core to its host from before the death to the end. That left it about what it needs when calm. The first and the third
+then each got about 10,000 datagrams a second for their keepers, where the other groups' got 1,800, and they had next to no time for handshakes. Their votes and reads rose too, so the likely cause is candidates, whose ballots and reads are still repeated quickly. That was not traced.
+
+In all, 1,367 joins failed after the return, 0.6% of its writes took over a second, and the slowest took 89 s. Another 589 lines had no answer when the run ended. The load does not note a tab's group, but no other server's figures show such trouble. In the other 30 groups, the killed servers had 99%
+of their share of the sockets again after 87 s. Over all 32 they did not within 90 s.
+
+The first row of the plan, 25,000 calls on 24 cores with no machine over 70% busy, is missed at this price. A core carried 833 calls at a median of 61%, and 1,042 would take about 76%. The bottleneck is the cost of a message on a small server, about 180 µs with replication and the store.
+Larger servers gather more in each turn, but a process here may open only 20,000 files.
+
+### Adding a group, a move and an upgrade
+
+Each test ran twice with the unoptimised build. The second runs were at 01056f19, with a page from half an hour before.
+
+| | the slowest write, s | the slowest join, s | events |
+| --- | --- | --- | --- |
+| A group is added, a server moves, and another is killed, with 40 calls of tabs | 0.38; 1.20 | 1.10; 0.51 | all of 1,377; all of 1,332 |
+| An upgrade rolls through three servers and one call | 1.04; 1.21 | 1.10; 0.72 | no promise broken |
+
+[Earlier upgrades](rolling-upgrades.md) delayed no write by more than 0.52 s. The likely cause of the rise is that [a silent server is now asked at leisure](repeats-under-overload.md#when-a-server-dies) until a second one has been silent for 1 s. The test
+stops each server 3 s after the last has returned, where the guide waits a minute. That was not traced.

@@ -37,6 +37,8 @@ If everyone leaves while the servers are down, only the last to leave knows it. 
 
 ## A visitor within the 10 s of an unasked reopening
 
+[A later entry](who-hosted-last.md) replaces this section and the next.
+
 The reopener cannot know of him, but he knows that a meeting has just fallen silent. So the wait is his: he joins and is heard at once, and his first line is answered when the 10 s are over, or when one of that meeting has seen him join. This holds only with a lone server. Three would have to lose their disks and be back within 10 s of the last word, with the visit in between. His join can still be lost, and he is then told of a fork.
 
 ## A meeting of strangers

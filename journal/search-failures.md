@@ -208,3 +208,34 @@ These were read, as seed:call.
 | A page loses its connections while no server can pass on an offer | 11:502, 882301:66 and 905 with pages | Open. It says `disconnected`, and is a second root meanwhile |
 
 A flood of chat from 60 members, which once cost a frame, cost none on seeds 1 to 112 of `BusyChatAtOnce`.
+
+## The search of 0.6.0
+
+The search still exits with 1. At 87c52bc2, 8 of the 8,000 calls of seed 552902 that we played failed. With the changes up to 35997032 in the tree, 4 of 4,500 calls of the fresh seed 7319004 failed, and 4 of 300 with pages on seed 7319005. All were `orphaned`. On the two fresh seeds, the first failure of every call came from a member that lacked a host, or that said `disconnected`.
+
+Our first guess was that the tree would own most of them. It has a part in three of the twelve without pages.
+
+| mechanism | calls | outcome |
+| --- | --- | --- |
+| Everyone is new or has lost its disk, and the servers have restarted. Each winner reads the log and then stands back for 4.5 s, so that former members go first. That leaves 1.5 s, and rivals go on using up terms | 552902: 5201, 7066 | Open. We first took it for split votes, but every term had a majority |
+| A lone server's 4 s, or an election behind uploads on every link | 552902: 9342, 5311 | Open |
+| Under the council `members`, all have restarted and the call waits for dead voters. Nobody may send, yet the checker holds the speakers' audio to be owed | 552902:8031, 7319004:7685 | Open |
+| A crowd joins a founder on a thin uplink | 552902: 5192, 452 | See the journal on crowds |
+| A root behind a symmetric NAT can reach few members, so the tree is deep, or hangs from one thin link | 552902:2644, 7319004:3441 | Open |
+| A newcomer behind a symmetric NAT does not find the one open member that came after it | 7319004:8663 | Open, and only partly traced |
+| The last member left had a kick waiting against it, and stood only after 6 s. As the host it then called the roll for another 0.9 s | 7319004:8103 | The roll call is mended. The wait before it is not traced |
+
+On another seed, 880113:1246 has a `silent_failure`. The only member admits a visitor 0.2 s before it leaves, and that visitor and a later one go on saying `waiting`. The servers learn of joins but not of admissions, so they keep the visitor at the door, and `waiting` is true. The checker expects an admitted visitor to get in. Neither was changed.
+
+**Two roots.** No call above had two. Neither had 600 small calls that were written to bring together a roam, a sleep, a split and an outage of the lone server behind mixed NATs. But the change to the roll call shifted a story into two roots for 4 s. There a host uploaded its log at 650 kbit/s over an uplink of 200. Datagrams to the servers are charged to the pacer but not held back by it, so they left 2.3 s of debt, and the host sent no member anything. The debt is now bounded. That is another cause than in 88003:2448, which still cannot be reproduced.
+
+**`overbooked`** struck one of 60 calls in which every uplink is capped at once. The relay still offered eight slots 2.5 s after its cap, so the estimate of its uplink was at fault, and not the tree.
+
+## The last searches of 0.6.0
+
+| commit | search | failing calls | of which |
+| --- | --- | --- | --- |
+| 751e24e7 | `--seed 661401 --calls 10000` | 8 | Six are `orphaned`, 9134 has two roots, and 7408 is a `duplicate`. |
+| a14481bf | `--pages --seed 661402 --calls 1000` | 17 | All are `orphaned`, twelve of them with a link full. Call 564 also has two roots. |
+
+The first of them did not end at a14481bf, because [a relay froze](bugs/surplus-parity-freezes-a-relay.md). In 7408 a member's notice of recording was stored as everyone died, and nobody applied it. Its restart then withdrew the notice, as it should, but the checker credits a withdrawal only if it has seen the notice. The other calls were not traced.

@@ -59,3 +59,8 @@ Three findings of the first family were the checker's mistakes. It kept an admis
 meeting, nobody had been shown.
 
 In 99104:1003, the receiver had been unbanned and had joined again 23 ms before. Its parent had applied the kick, and not yet the join. That call, 99108:922 and 99102:1243 fail on 0.5.1.
+
+Seed 9120331 was run once on 87c52bc2, with 4,000 calls, and seed 9120332 with 1,500 after [one stall had been mended](bugs/sleepers-do-not-look-for-the-new-host.md). Neither had a leak, a lifted order or a lost event.
+Ten and three calls stalled. Of the first ten, six had that stall, and in the other four the floor was with a member who only listens after a restart in an outage.
+Two leavers were answered `unknown` under a working host (1525 of the first, 309 of the second). The time to leave of each ran out within a second of its finding that host, so the answers were true.
+In call 3933 of the first, a member restarted twice in an outage while a mute of it waited. Its folder held an unconfirmed join of the run between, so it could not rule out another device, and did not even listen.

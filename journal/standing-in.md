@@ -33,3 +33,21 @@ The first form stood in whenever the backup missed the root. Under long bursts, 
 ## A backup that leaves as the root dies
 
 Such a backup neither took over nor fell silent. The roll call waits for anyone ahead who is alive, so the gap was 1.2 to 1.9 s. A member's answer to a hail now says that it is retiring, and the others pass over it.
+
+## A backup that was followed, and did not take over
+
+In 300 calls of `real-calls`, the second longest gap at a host's death was 610 ms. The backup had begun its bridge, and its siblings had swapped to it. Their accusations then told it of bursts, so it put off its takeover and stopped the bridge. But a child that has swapped accuses no more, so the accusations were stale when the wait was over. The backup took over only by a roll call.
+
+| change | host's death, p99 in ms | `host-loss-bursts`, 40 calls: the median gap; roots and hosts an hour |
+| --- | --- | --- |
+| None | 504 | 565; 180 and 127 |
+| The backup takes over when such a child renews its slot | 504. A child renews nothing while it claims. | unchanged in 10 calls |
+| A claim that stands keeps the accusations fresh | 377 | 565; 180 and 127 |
+| **That, and a backup that has bridged and is claimed does not sit out bursts** | 373 | 504; 193 and 130 |
+| The fresh claim, and bursts under 60 ms foretell nothing | 373 | 459; 214 and 146 |
+| The same for bursts under 80 ms | 373 | 442; 230 and 156 |
+| The accusers' limit counts 1.2 times, and not 1.5 times | 504 | unchanged in 10 calls |
+
+Ignoring short bursts gains no more here, and costs a fifth more roots where bursts are long. The p99 is of one seed, and rests on two or three calls.
+
+What is left in the last 2% has four causes, of about one call each. The backup is not a child of the root, so it notices later. It has no room for the last orphan. The talker's first packets to the new root wait in its own hop. Or the call is all phones on mobile networks, where a claim takes 150 ms and the mended tree is too deep for a while.

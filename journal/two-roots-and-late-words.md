@@ -58,3 +58,14 @@ These are all the failures of seeds 770301 (10,000 calls) and 770302 (1,000 with
 | A page has changed networks while no server can carry its offer | 770302: 403, 870 | The checker's |
 | A member behind a symmetric NAT loses the one relay that it could reach | 770302: 253, 441 | Not traced further |
 | 35% loss and 300 ms more delay, with the host roaming | 770302: 337 | Not traced |
+
+### Six of those calls, read again at 87c52bc2
+
+Calls 6785 and 4342 now pass. In the other four, each member that lacks a host says `disconnected` within 5.1 s or is rightly `waiting`, and no event is lost. All four still count as `orphaned`, and the checker was left as it is.
+
+| call | what happens |
+| --- | --- |
+| 5994 | Only the keeper has stored the lobby, as before. The newcomers say `waiting`, and then `disconnected` 5 s after their start. |
+| 3320 | The keeper had not stored the kick after all. Its target holds it as an unsaved order, and so leaves hosting to others for 3 s, after a lone server's 4 s. |
+| 6199 | A visitor is admitted, but has no path to anyone before all leave. The end of the meeting empties the lobby, and the checker still counts her as admitted. |
+| 178 | No order is involved. The newcomer's uplink loses ten datagrams in a row, and it acts on none of the server's answers for 7 s. The trace does not show losses on a downlink, so a burst there is only the likely cause. |

@@ -127,3 +127,39 @@ These are the same 200 calls of seed 7301. The simulator now also charges for co
 The usual gap in sound is now at its floor. The worst pictures are all in calls of phones on mobile networks, where the picture comes down the tree late.
 
 **Events got worse at the 90th percentile,** from 759 to 1,274 ms, although the election itself is quicker. For 387 of the listeners no new root was needed, where it had been 40. So the host that died was probably not the root in a seventh of the calls, and such a host is noticed later. Why more hosts now stay apart from the root has not been traced, and is the first thing to take next.
+
+## The phases of release 0.6.0 (a14481bf)
+
+These are the same 200 calls of seed 7301. [Hosts stayed apart](host-stays.md#why-so-many-hosts-stayed) because a founding phone unseated itself, and that is mended.
+
+| phase | listeners | half | 90% | 99% | all | floor, half / 99% |
+| --- | --- | --- | --- | --- | --- | --- |
+| There is a new root | 2,781 | 161 | 229 | 329 | 334 | |
+| First sound that was spoken after the death | 2,808 | 232 | 337 | 459 | 1,667 | |
+| First such picture | 2,808 | 439 | 705 | 1,713 | 2,901 | |
+| The new host is known | 2,808 | 517 | 711 | 1,273 | 1,390 | |
+| Events flow again | 2,808 | 522 | 714 | 1,277 | 1,396 | 299 / 575 |
+| **The longest gap in sound** | 2,808 | 135 | 207 | 345 | 1,458 | 123 / 241 |
+| **The longest gap in the talker's picture** | 2,808 | 377 | 657 | 1,514 | 2,997 | 199 / 426 |
+
+| what a listener waited for, % of its gap | the first 90% | the next 8% | the last 2% |
+| --- | --- | --- | --- |
+| Sound: the backup has not taken over | 39 | 37 | 37 |
+| Its claim is on the way | 7 | 22 | 25 |
+| The first packet is on the way down | 43 | 21 | 15 |
+| Its standby could not feed it, or it had none | | 5 | 11 |
+| Picture: the root has none | 34 | 20 | 19 |
+| The root has it, and the listener gets none | 42 | 52 | 43 |
+| It comes too late | | 19 | 31 |
+
+**The earlier tails were too kind.** The calls in which the host had stayed apart were mostly those of phones on mobile networks, which have the longest gaps. Their host's death had cost no sound. Now it does, so some tails are longer on the same calls.
+
+| 200 calls, 87c52bc2 and then a14481bf | host's death | time without a host, p99 | transfer, p99 | fade, p99 | `wire_ratio` | `talker_kbps` | `orphaned` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Five TURN servers, seed 47103 | 135 / 356, 139 / 401 | 1,294, 688 | 283, 242 | 918, 1,114 | 1.64, 1.60 | 551, 558 | 0, 0 |
+| One TURN server, seed 47101 | 135 / 451, 147 / 967 | 1,360, 737 | 1,065, 471 | 975, 1,294 | 1.71, 1.67 | 467, 452 | 29, 0 |
+| One TURN server, seed 47103 | 130 / 397, 143 / 1,556 | 1,393, 754 | 336, 328 | 1,008, 1,130 | 1.66, 1.62 | 526, 530 | 14, 7 |
+
+That does not explain all of it. We traced the last row. Three of its four worst calls are of mobile phones, whose mended tree is too deep for 400 ms when every hop detours through one TURN server. With only the founder's fix, those three are as bad, and the p99 is 477. The fourth call sets the p99, since it has 32 listeners. Its host died while a transfer was still draining, and the talker had no link to the new root, so its sound went up through its parent for 1.3 s. We did not establish whether [the limit on dials](ushers.md) made that likelier. The first row with one server was not traced.
+
+**A fade's p99 is worse in all three rows, and the cause is not known.** In 300 small calls whose talker always fades, it went from 1,343 to 1,442 ms, while the median fell from 549 to 532.

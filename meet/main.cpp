@@ -83,7 +83,7 @@ void meet(const Options& options) {
     media.flush();
     std::optional<CallEvent> event = call.next_event(kLookEvery);
     if (!event) continue;
-    if (event->type == Type::kEnded && event->text == lanternhall::kMeetingEnded)
+    if (event->type == Type::kEnded && event->cause == lanternhall::CallCause::kMeetingEnded)
       event->text.clear();  // it is no failure
     media.on_event(*event);
     room.on_event(*event);

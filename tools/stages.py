@@ -57,8 +57,9 @@ def phases(goals: list[str], added: list[str]) -> list[list[Lane]]:
 
     # The sanitized tests are the longest, so they come first. clang-tidy has short jobs and no
     # timeouts, so it takes whatever the others leave.
+    left_out = " LEAVE_OUT=volume" if "test" in goals else ""
     cpu_bound = [
-        Lane([Stage("sanitize", "sanitized"), sanitized("virtual-time-tests")]),
+        Lane([Stage("sanitize", "sanitized"), sanitized(f"virtual-time-tests{left_out}")]),
         Lane([Stage("test", "everything"), release("cpu-bound-tests"),
               release("virtual-time-tests")], niceness=5),
         Lane([Stage("test", target) for target in added], niceness=5),

@@ -36,9 +36,9 @@ class GapTap final : public sim::Tap {
 
   void on_note(Time now, std::string_view line) override;
   void on_capture(Time now, const check::Stamp& stamp) override;
-  void on_trace(Time now, Seat seat, const Trace& step) override;
-  void on_event(Time now, Seat seat, const Event& event) override;
-  void on_deliver(Time now, Seat seat, const MediaPacket& packet) override;
+  void on_trace(Time now, NodeId node, const Trace& step) override;
+  void on_event(Time now, NodeId node, const Event& event) override;
+  void on_deliver(Time now, NodeId node, const MediaPacket& packet) override;
   void on_send(Time now, scenario::Passage& passage, ByteView /*datagram*/,
                Cargo /*cargo*/) override {
     ways_.on_send(now, passage);
@@ -51,24 +51,24 @@ class GapTap final : public sim::Tap {
   struct Blow {
     std::string label;
     Time at;
-    Seat victim;
-    std::map<Seat, Passage> listeners;
+    NodeId victim;
+    std::map<NodeId, Passage> listeners;
   };
   struct OpenGap {
     Time since = kNever;
     std::map<std::string, Duration> causes;
   };
 
-  void strike(Time now, Seat victim);
-  void pass(Time now, Seat seat, Phase phase, Time caused_after = kNever);
-  void end_gap(Time now, Seat seat, MediaKind kind);
+  void strike(Time now, NodeId victim);
+  void pass(Time now, NodeId node, Phase phase, Time caused_after = kNever);
+  void end_gap(Time now, NodeId node, MediaKind kind);
 
   const sim::SimulatedCall& call_;
   Ways ways_;
   std::string label_;  // of an event whose victim has yet to be named
   std::vector<Blow> blows_;
-  std::map<Seat, std::array<OpenGap, 2>> open_;
-  std::map<Seat, Seat> parents_;  // at the last blow
+  std::map<NodeId, std::array<OpenGap, 2>> open_;
+  std::map<NodeId, NodeId> parents_;  // at the last blow
 };
 
 }  // namespace lanternhall::phases

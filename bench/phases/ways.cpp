@@ -11,9 +11,9 @@ constexpr size_t kPacketsKept = 200;
 
 }  // namespace
 
-Ways::Member& Ways::member(Seat seat) {
-  if (seat >= members_.size()) members_.resize(seat + 1);
-  return members_[seat];
+Ways::Member& Ways::member(NodeId node) {
+  if (node >= members_.size()) members_.resize(node + 1);
+  return members_[node];
 }
 
 void Ways::on_capture(Time now, const check::Stamp& stamp) {
@@ -22,8 +22,8 @@ void Ways::on_capture(Time now, const check::Stamp& stamp) {
   captured_[stamp.number] = now;
 }
 
-void Ways::on_trace(Time now, Seat seat, const Trace& step) {
-  Member& one = member(seat);
+void Ways::on_trace(Time now, NodeId node, const Trace& step) {
+  Member& one = member(node);
   const bool claims = step.kind == TraceKind::kAttemptRenewed;
   if (step.kind == TraceKind::kRootBegan || step.kind == TraceKind::kRootEnded) {
     one.is_root = step.kind == TraceKind::kRootBegan;
@@ -39,8 +39,8 @@ void Ways::on_trace(Time now, Seat seat, const Trace& step) {
 }
 
 void Ways::on_send(Time now, const scenario::Passage& passage) {
-  const Seat from = passage.route.sender;
-  const Seat to = passage.route.receiver;
+  const NodeId from = passage.route.sender;
+  const NodeId to = passage.route.receiver;
   if (std::max(from, to) >= call_.cast().size() || passage.arrivals.empty()) return;
   const Duration trip = passage.arrivals.front() - now;
   Duration& least = least_trips_.try_emplace({from, to}, trip).first->second;
@@ -61,8 +61,8 @@ bool Ways::on_audio(Time now, Member& listener, const check::Stamp& stamp) {
   return listener.sound_age <= check::kOnTime;
 }
 
-bool Ways::on_deliver(Time now, Seat seat, const check::Stamp& stamp) {
-  Member& listener = member(seat);
+bool Ways::on_deliver(Time now, NodeId node, const check::Stamp& stamp) {
+  Member& listener = member(node);
   if (stamp.kind == MediaKind::kAudio) return stamp.floor == 0 && on_audio(now, listener, stamp);
   if (stamp.floor == 0) {
     listener.video_at = now;
@@ -78,19 +78,19 @@ bool Ways::on_deliver(Time now, Seat seat, const check::Stamp& stamp) {
   return !pictures.empty() && listener.picture_at == now;
 }
 
-std::vector<Seat> Ways::way_up(Seat seat) const {
-  std::vector<Seat> way;
-  for (; is_up(seat) && way.size() < call_.cast().size(); seat = call_.observer().parent_of(seat))
-    way.push_back(seat);
+std::vector<NodeId> Ways::way_up(NodeId node) const {
+  std::vector<NodeId> way;
+  for (; is_up(node) && way.size() < call_.cast().size(); node = call_.observer().parent_of(node))
+    way.push_back(node);
   return way;
 }
 
-Duration Ways::least_trip(Seat from, Seat to) const {
+Duration Ways::least_trip(NodeId from, NodeId to) const {
   const auto known = least_trips_.find({from, to});
   return known != least_trips_.end() ? known->second + kUsualJitter : Duration{};
 }
 
-std::string Ways::why_rootless(Seat top) {
+std::string Ways::why_rootless(NodeId top) {
   if (!is_up(call_.observer().root())) return "no root yet";
   const Member& orphan = member(top);
   if (orphan.asks == 0) return "orphan has not noticed";
@@ -99,21 +99,21 @@ std::string Ways::why_rootless(Seat top) {
 }
 
 // What is not in the modem is in the sender's pacer, in either processor, or lost and resent.
-std::string Ways::place_of_wait(Seat sender, bool uploads, Duration wait) {
+std::string Ways::place_of_wait(NodeId sender, bool uploads, Duration wait) {
   const char* role = uploads ? "talker" : member(sender).is_root ? "root" : "relay";
   return role + std::string(2 * member(sender).queue > wait ? "'s modem" : "'s hop");
 }
 
 // The hop that has added the most to the newest packet's age.
-std::string Ways::why_late(std::span<const Seat> way) {
+std::string Ways::why_late(std::span<const NodeId> way) {
   const uint32_t number = member(way.front()).sound.rbegin()->first;
   Time left_at = captured_[number];
-  Seat sender = talker_;
+  NodeId sender = talker_;
   Duration path{};
   Duration longest = Duration::min();
   std::string place;
   for (size_t i = way.size(); i-- > 0;) {
-    const Seat receiver = way[i];
+    const NodeId receiver = way[i];
     const Duration trip = least_trip(sender, receiver);
     const auto& sound = member(receiver).sound;
     const Time came_at = sound.contains(number) ? sound.at(number) : left_at + trip;
@@ -128,16 +128,16 @@ std::string Ways::why_late(std::span<const Seat> way) {
   return "late: " + (path > check::kOnTime - kPause ? "path too long" : place);
 }
 
-std::string Ways::why_no_sound(Time now, Seat seat) {
-  const std::vector<Seat> way = way_up(seat);
+std::string Ways::why_no_sound(Time now, NodeId node) {
+  const std::vector<NodeId> way = way_up(node);
   if (!member(way.back()).is_root) return why_rootless(way.back());
-  const auto lacks = [&](Seat one, Duration time) { return now - member(one).sound_at >= time; };
-  if (!lacks(seat, kPause) && member(seat).sound_age > check::kOnTime) return why_late(way);
+  const auto lacks = [&](NodeId one, Duration time) { return now - member(one).sound_at >= time; };
+  if (!lacks(node, kPause) && member(node).sound_age > check::kOnTime) return why_late(way);
   for (size_t i = way.size(); i-- > 0;) {
     if (way[i] == talker_ || !lacks(way[i], kPause / 2)) continue;
     if (i + 1 == way.size())
       return now - floor_passed_at_ < kLately ? "new talker" : "root lacks the talker";
-    const Seat parent = way[i + 1];
+    const NodeId parent = way[i + 1];
     const Time due = std::max(member(parent).resumed_at, member(way[i]).swapped_at) +
                      least_trip(parent, way[i]) + kPause / 2;
     return now < due ? "first packet's trip" : "lost: " + place_of_wait(parent, false, kLately);
@@ -146,11 +146,11 @@ std::string Ways::why_no_sound(Time now, Seat seat) {
 }
 
 // By the highest member on the way who has none either.
-std::string Ways::why_no_picture(Time now, Seat seat) {
-  const std::vector<Seat> way = way_up(seat);
+std::string Ways::why_no_picture(Time now, NodeId node) {
+  const std::vector<NodeId> way = way_up(node);
   if (!member(way.back()).is_root) return why_rootless(way.back());
   for (size_t i = way.size(); i-- > 0;) {
-    const Seat one = way[i];
+    const NodeId one = way[i];
     const Member& viewer = member(one);
     if (one == talker_ || now - viewer.picture_at < kPauseInVideo) continue;
     const std::string where = one == way.back() ? " at the root" : " below";

@@ -35,7 +35,7 @@ Network::Network(const scenario::CallPlan& plan, const Window& window, const Des
       extra_ = incident.impairment.loss;
     }
   }
-  for (scenario::Seat seat = 0; seat < plan.founders(); ++seat) add(plan, plan.draw_member(seat));
+  for (scenario::NodeId node = 0; node < plan.founders(); ++node) add(plan, plan.draw_member(node));
   for (const scenario::Incident& incident : scenario.incidents) {
     if (has_struck(incident, Action::kJoin)) add_newcomers(plan, incident);
   }
@@ -55,8 +55,8 @@ Network::Network(const scenario::CallPlan& plan, const Window& window, const Des
 void Network::add_newcomers(const scenario::CallPlan& plan, const scenario::Incident& join) {
   if (!random_.chance(join.share)) return;
   for (uint32_t added = 0; added < join.count; ++added) {
-    const auto seat = static_cast<scenario::Seat>(size());
-    add(plan, join.link ? plan.draw_member(seat, *join.link) : plan.draw_member(seat));
+    const auto node = static_cast<scenario::NodeId>(size());
+    add(plan, join.link ? plan.draw_member(node, *join.link) : plan.draw_member(node));
   }
 }
 
@@ -65,7 +65,7 @@ void Network::add(const scenario::CallPlan& plan, const scenario::MemberPlan& dr
   Member member{.up = Line(link.up_kbps, 1000 * link.burst_kb, link.trace_up.get(), random_),
                 .down = Line(link.down_kbps, 0, link.trace_down.get(), random_),
                 .region = drawn.region,
-                .camera = plan.has_camera(static_cast<scenario::Seat>(size())),
+                .camera = plan.has_camera(static_cast<scenario::NodeId>(size())),
                 .delay = link.delay_ms,
                 .jitter = link.jitter_ms,
                 .loss = independent(link.loss)};

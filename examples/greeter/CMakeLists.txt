@@ -7,7 +7,7 @@ if(LANTERNHALL_GIT)
   FetchContent_Declare(lanternhall GIT_REPOSITORY ${LANTERNHALL_GIT} GIT_TAG main)
   FetchContent_MakeAvailable(lanternhall)
 else()
-  find_package(lanternhall 0.5 REQUIRED)
+  find_package(lanternhall 0.6 REQUIRED)
 endif()
 
 add_executable(greeter greeter.cpp)

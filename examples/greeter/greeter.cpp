@@ -20,7 +20,8 @@ int main(int argc, char** argv) try {
       call.request(lanternhall::Action::kChat, "I hear " + event->name);
     }
     if (event->type == Type::kChat && greeted && event->text == "bye") call.leave();
-    if (event->type != Type::kEnded || event->text == lanternhall::kMeetingEnded) continue;
+    if (event->type != Type::kEnded || event->cause == lanternhall::CallCause::kMeetingEnded)
+      continue;
     if (!event->text.empty()) throw std::runtime_error(event->text);
   }
   return 0;

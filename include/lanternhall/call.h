@@ -73,11 +73,52 @@ enum class Action {
   kCloseVote,       // no argument
 };
 
-// Each type lists the fields that it sets.
-// The text of a kEnded that follows a moderator's end for all.
+// The kind of reason that an event's text gives. Decide by this, since any release may reword the
+// text. Later releases may add kinds.
+enum class CallCause {
+  kOther,       // the text is for whoever runs the program, and may name a file or an address
+  kOtherPlain,  // the text can be shown to anyone
+
+  // Why a member is not let in, or has stopped.
+  kNameTaken,
+  kNameKept,   // for a moderator who is away
+  kOtherName,  // this identity is in the call under another name
+  kKeptOut,    // by the door, or by a moderator who answered the lobby
+  kInviteReplaced,
+  kJoinedElsewhere,  // another process with this identity has taken its place
+  kKicked,
+  kMeetingEnded,
+  kForked,  // the call has gone on without events that this member holds
+  kDiskFails,
+  kOtherVersion,
+
+  // Why a member is disconnected, or waits.
+  kNobodyFound,    // the servers know of nobody in the meeting
+  kOffline,        // neither a member nor a server answers
+  kNetworkBlocks,  // members were found, but no connection gets through
+  kPoorDownlink,
+  kHearsNobody,
+  kNotHeard,
+  kServerSilent,  // events wait, while sound and video go on
+  kOnlyListens,   // the same, and this member may not send
+  kAwaitsReopening,
+  kServerFull,
+
+  // Why a request has failed.
+  kNotInCall,
+  kNoRoomForChat,
+  kMayHaveBeenObeyed,  // a mute was not stored, but may have switched microphones off
+
+  // What a warning is about.
+  kEarlierCall,       // the state folder's call was resumed, and no new one started
+  kStillSwitchedOff,  // a device is off, as the last run left it
+};
+
+// The text of a kEnded whose cause is CallCause::kMeetingEnded.
 inline constexpr std::string_view kMeetingEnded = "the meeting has ended";
 
 struct CallEvent {
+  // Each type lists the fields that it sets.
   enum class Type {
     // The call's log: every member gets these in one order, and `index` rises by 1.
     kJoin,    // index, name
@@ -192,6 +233,8 @@ struct CallEvent {
   uint64_t target_id = 0;
   std::string target_account;
   bool by_service = false;
+  // Of the text of a kState, kRefused, kUnknown, kWarning or kEnded.
+  CallCause cause = CallCause::kOther;
 };
 
 // A talker's picture, a screen or this member's own camera, which has stopped for want of room.

@@ -26,6 +26,8 @@ Two of the checker's clocks now start where its own documented rule says:
 
 **The earlier limit** stands as two expected failures, `LastHost.KnownIssue*`: counted from the first fault, the word comes after 6.2 and 6.3 s. To pass, a peer would have to give it 4.7 s after a host had served. The checker also begins anew at each fault that takes a host away. `LastHost.HostsThatDieInARowPutNothingOff` counts from the first, and passes.
 
+**Later,** those two expected failures were replaced. They counted 6 s from a fault after which the call still served the very member that they watched. Their replacements play the same faults, with a line of chat written 1.2 s after the first. That member must get the line, and must say `disconnected` within 5.2 s of the last fault. Saying it sooner for everyone was not tried, for the reason above.
+
 **Undone.** For the third, the clock was made to start at the last brief host once the majority was gone. A second reader showed that this forgave
 all earlier time whenever the majority was out of reach for one tick: 20 s of hosts that never served passed unseen.
 `Roles.AMajorityThatComesAndGoesDoesNotExcuseHostsThatNeverServed` now guards against that.

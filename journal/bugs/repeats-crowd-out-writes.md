@@ -31,6 +31,6 @@ Two more ways were tried on that row's test, and neither was kept. The table giv
 
 Only fewer heartbeats help. But members stand against a host that the keeper has missed for 2.5 s, so the last row would leave any host on a lossy line half a second for its repeats.
 
-**Tests.** `Fleet.SendsLittleMoreWhenAServerDies` and `Fleet.SendsLittleMoreToServersThatAreBehind`. The `KnownIssue` beside them holds the last row.
+**Tests.** `Fleet.SendsLittleMoreWhenAServerDies` and `Fleet.SendsLittleMoreToServersThatAreBehind`. The last row [was mended later](../repeats-under-overload.md).
 
 **Cost.** A report has one more byte. A member may notice 2 s later that the third server is back.

@@ -5,13 +5,13 @@ import { byId, sentence } from "./elements.js";
 import { isLoss, messageOf } from "./client/index.js";
 import { withLinks } from "./links.js";
 import { act } from "./requests.js";
-import { narrated, t, told } from "./words.js";
+import { locales, narrated, t, told } from "./words.js";
 
 const MOST_LINES = 1000;
 const COMINGS_SHOWN = 3;
 const END_SLACK = 4;
-const DATE = new Intl.DateTimeFormat([], { dateStyle: "full" });
-const CLOCK = new Intl.DateTimeFormat([], { timeStyle: "short" });
+const DATE = new Intl.DateTimeFormat(locales, { dateStyle: "full" });
+const CLOCK = new Intl.DateTimeFormat(locales, { timeStyle: "short" });
 /** @type {Record<string, string>} */
 const WORDS = {
   forgotten: t`Some earlier messages are no longer kept.`,

@@ -3,9 +3,9 @@
 import { backend, call } from "./backend.js";
 import { byId, find, say } from "./elements.js";
 import { downloadAll } from "./saving.js";
-import { t } from "./words.js";
+import { locales, t } from "./words.js";
 
-const WHEN = new Intl.DateTimeFormat([], { dateStyle: "medium", timeStyle: "short" });
+const WHEN = new Intl.DateTimeFormat(locales, { dateStyle: "medium", timeStyle: "short" });
 const OWN_LINK = t`This is a moderator's link, so give the name that you had in the meeting.`;
 
 const nameBox = find(document, "#name", HTMLInputElement);

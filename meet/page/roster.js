@@ -81,8 +81,10 @@ export function drawRoster(view, togglePin) {
       onPress: order("demote", t`Take a moderator's rights back from ${name}?`) });
     setButton(row, ".promote", { shown: view.may.govern && !chairs && !member.relay_only, label: t`Make moderator: ${name}`,
       onPress: order("promote", t`Make ${name} a moderator, with all your rights, in later meetings too?`) });
-    setButton(row, ".kick", { shown: moderates, label: t`Remove ${name}`,
-      onPress: order("kick", t`Remove ${name}? They stay out until you allow them back, and new people then wait to be admitted.`) });
+    const removal = view.meeting.door === "open" && !view.meeting.demands_grants
+      ? t`Remove ${name}? They stay out until you allow them back, and new people then wait to be admitted.`
+      : t`Remove ${name}? They stay out until you allow them back.`;
+    setButton(row, ".kick", { shown: moderates, label: t`Remove ${name}`, onPress: order("kick", removal) });
   });
   search.hidden = view.members.length < SEARCH_FROM && !search.value;
   showMatches();

@@ -13,6 +13,8 @@ const loaded = wanted === "en" ? undefined
   : await import(new URL(`languages/${wanted}.js`, document.baseURI).href).then((file) => file.default, () => undefined);
 const catalogue = new Map(Object.entries(loaded ?? {}));
 export const language = /** @type {keyof typeof LANGUAGES} */ (loaded ? wanted : "en");
+/** For dates, so that a translated sentence has none in another language. Empty means the browser's own. */
+export const locales = loaded ? [...navigator.languages.filter((tag) => tag.split("-")[0] === language), language] : [];
 
 // Of two that fit, the longer is the more exact.
 const patterns = [...catalogue.keys()].filter((key) => key.includes("{}")).sort((a, b) => b.length - a.length).map((key) =>

@@ -40,7 +40,7 @@ groups:
           summary: The server has found that its disk lost confirmed events, so calls must be reopened.
       - alert: LanternhallOverloaded
         expr: rate(lanternhall_rendezvous_keeper_shed_total[5m]) + rate(lanternhall_rendezvous_shed_total[5m])
-          + rate(lanternhall_rendezvous_http_refused_total[5m]) > 1
+          + rate(lanternhall_rendezvous_http_refused_total[5m]) + rate(lanternhall_rendezvous_http_shed_total[5m]) > 1
         for: 10m
         labels: {severity: ticket}
         annotations:

@@ -135,9 +135,9 @@ class Call::Engine final : CallSession::Listener {
     if (const auto* shown = std::get_if<Showing>(&event)) showing_ = translated(*shown);
     CallEvent outer = translated(event, session_);
     const bool changes_members = may_change_members(outer);
-    if (outer.state == CallState::kKicked) why_ended_ = "kicked by a moderator";
+    if (outer.state == CallState::kKicked) why_ended_ = {Cause::kKicked, "kicked by a moderator"};
     if (outer.state == CallState::kLeft && !is_leaving_ && why_ended_.empty())
-      why_ended_ = kMeetingEnded;
+      why_ended_ = {Cause::kMeetingEnded, std::string(kMeetingEnded)};
     if (outer.type != Type::kMembers || outer.since_switched_on || !outer.names.empty())
       push(std::move(outer), session_.is_inherited(event));
     if (changes_members) note_members();
@@ -166,9 +166,7 @@ class Call::Engine final : CallSession::Listener {
     events_.push(std::move(event));
     if (auto report = report_event(speaker, delivery)) events_.push(std::move(*report));
   }
-  void on_warning(const std::string& text) override {
-    events_.push({.type = Type::kWarning, .text = text});
-  }
+  void on_warning(const Reason& what) override { events_.push(event_for(Type::kWarning, what)); }
   void on_leaving() override { is_leaving_ = true; }
   void on_ready_to_sleep() override { answer_sleeper(true); }
   void on_staying_awake() override { answer_sleeper(false); }
@@ -178,7 +176,7 @@ class Call::Engine final : CallSession::Listener {
   }
   void on_ended() override {
     ended_ = true;
-    events_.push({.type = Type::kEnded, .text = why_ended_});
+    events_.push(event_for(Type::kEnded, why_ended_));
     on_ready_to_sleep();
     if (closing_) loop_.stop();
   }
@@ -196,7 +194,7 @@ class Call::Engine final : CallSession::Listener {
   RequestId last_request_ = 0;
   std::optional<std::promise<bool>> sleep_ready_;
   std::shared_future<bool> sleep_future_;
-  std::string why_ended_;
+  Reason why_ended_;
   bool is_leaving_ = false;  // as the application asked
   bool ended_ = false;
   bool closing_ = false;

@@ -30,7 +30,7 @@ class PageCarrier final : public link::Carrier {
   News review(const Needs& needs) override;
   void on_timer() override { connections_.on_timer(parts_.context.now); }
   Time deadline() const override { return connections_.deadline(); }
-  std::string_view trouble() const override { return connections_.trouble(); }
+  Reason trouble() const override { return connections_.trouble(); }
   void count_datagram() { ++datagrams_; }
   uint32_t take_datagram_count() { return std::exchange(datagrams_, 0); }
 

@@ -154,7 +154,8 @@ void Tab::on_welcome(Time now, const gateway::Welcome& welcome, bool was_missed)
 // A server that is older than the page is only the last of three to be upgraded.
 void Tab::warn_of_upgrade(uint8_t version) {
   if (version <= std::max(gateway::kVersion, servers_version_.value_or(0))) return;
-  session().warn("the server has been upgraded, so reload this page to stay in the meeting");
+  session().warn(
+      plainly("the server has been upgraded, so reload this page to stay in the meeting"));
 }
 
 void Tab::load_once_welcomed() {
@@ -236,11 +237,12 @@ void Tab::enter(Time now, Loading outcome, KeptMember kept) {
   if (stage_ == Stage::kFailed) return;
   // Its identity ends with the tab, and so does whatever it has promised to keep.
   if (outcome == Loading::kNoStorage) {
-    session().warn("this browser stores nothing for the page, so a reload makes you a new member");
+    session().warn(
+        plainly("this browser stores nothing for the page, so a reload makes you a new member"));
   }
   if (!moderator_here_.empty()) {
-    session().warn(fmt::format(
-        "you are a guest under this name, and {} is this browser's moderator", moderator_here_));
+    session().warn(plainly(fmt::format(
+        "you are a guest under this name, and {} is this browser's moderator", moderator_here_)));
   }
   if (!creates_call_) return run(now);
   // A meeting whose only moderator's identity was not stored would soon have none.
@@ -276,6 +278,7 @@ void Tab::start(Time now, KeptMember kept) {
   membership->config.guesses_servers = !servers_.is_named_by(invite_);
   membership->config.token = token_;
   membership->config.is_tab = true;
+  membership->config.has_streams_to_servers = true;
   // Tabs vanish, and so does their storage, so they hold no seats.
   membership->config.council = CouncilPolicy::kServers;
   store_.emplace(browser_.database, static_cast<PageStore::Listener&>(*this),
@@ -322,7 +325,7 @@ void Tab::warn_of_guess(PeerState state) {
   if (state != PeerState::kDisconnected || std::exchange(has_judged_servers_, true)) return;
   if (!servers_.is_named_by(invite_))
     session().warn(
-        "this page may not know that meeting's servers. Reload it, or tell its operator");
+        plainly("this page may not know that meeting's servers. Reload it, or tell its operator"));
 }
 
 void Tab::report_candidates(ConnectionId id, const Ticket& ticket) {
@@ -513,7 +516,8 @@ void Tab::handle_timeout(Time now) {
   if (stage_ != Stage::kRunning) return;
   if (!warned_of_audio_ && carrier_->connections().lacks_blanks(now)) {
     warned_of_audio_ = true;
-    session().warn("this browser lets the page send nothing until you click anywhere in it");
+    session().warn(
+        plainly("this browser lets the page send nothing until you click anywhere in it"));
   }
   if (now >= last_resort_from_) {
     last_resort_from_ = kNever;

@@ -30,53 +30,53 @@ class CallObserver::Parts {
   }
 
   // Sets one of the flags that decide whether a peer is live.
-  void set(Seat seat, bool Member::*flag, bool value) {
-    Member& member = call.members[seat];
+  void set(NodeId node, bool Member::*flag, bool value) {
+    Member& member = call.members[node];
     const bool was_live = member.live();
     const bool before = std::exchange(member.*flag, value);
     const bool is_live = member.live();
     if (was_live && !is_live) {
       member.*flag = before;
-      liveness.judge(seat);
-      strikes.on_going(seat);
+      liveness.judge(node);
+      strikes.on_going(node);
       member.*flag = value;
     }
     // Those who have yet to hear of its kick still have such a host.
     call.network.set_awake(
-        seat, member.awake() && !member.outside && (!member.shunned || member.hosting != 0));
-    if (is_live && !was_live) liveness.on_live(seat);
-    media.update(seat);
+        node, member.awake() && !member.outside && (!member.shunned || member.hosting != 0));
+    if (is_live && !was_live) liveness.on_live(node);
+    media.update(node);
     review_hosts();
   }
 
   void review_unsaved_kicks() {
     constexpr Duration kOutlastsItsAuthor = 6s;
-    for (Seat seat = 0; seat < call.seats(); ++seat) {
-      for (const Seat kicked : log.awaited_kicks(seat)) {
-        if (!moderators.contains(seat) || !call.is_kept_by_servers()) break;
-        if (call.members[seat].disconnected || call.members[kicked].shunned)
+    for (NodeId node = 0; node < call.nodes(); ++node) {
+      for (const NodeId kicked : log.awaited_kicks(node)) {
+        if (!moderators.contains(node) || !call.is_kept_by_servers()) break;
+        if (call.members[node].disconnected || call.members[kicked].shunned)
           call.members[kicked].shunned_until = call.now + kOutlastsItsAuthor;
       }
       // Until there is a host, nobody can tell that its author has gone.
-      if (call.members[seat].shunned && !pardoned.contains(seat) &&
+      if (call.members[node].shunned && !pardoned.contains(node) &&
           !call.can_acknowledge(call.host()))
-        call.members[seat].shunned_until = call.now + kOutlastsItsAuthor;
+        call.members[node].shunned_until = call.now + kOutlastsItsAuthor;
       const bool shunned =
-          call.now < call.members[seat].shunned_until && !call.members[seat].outside;
-      if (shunned == call.members[seat].shunned) continue;
-      if (shunned && call.members[seat].local)
+          call.now < call.members[node].shunned_until && !call.members[node].outside;
+      if (shunned == call.members[node].shunned) continue;
+      if (shunned && call.members[node].local)
         ++call.results.excused["owed no media or host, since its kick waits to be saved"];
-      set(seat, &Member::shunned, shunned);
+      set(node, &Member::shunned, shunned);
     }
   }
 
   void review_door() {
-    for (Seat seat = 0; seat < call.seats(); ++seat) {
-      const bool outside = chair.is_outside(seat);
-      if (outside == call.members[seat].outside) continue;
-      if (outside && call.members[seat].local)
+    for (NodeId node = 0; node < call.nodes(); ++node) {
+      const bool outside = chair.is_outside(node);
+      if (outside == call.members[node].outside) continue;
+      if (outside && call.members[node].local)
         ++call.results.excused["owed no media or host, since the door keeps it out"];
-      set(seat, &Member::outside, outside);
+      set(node, &Member::outside, outside);
     }
   }
 
@@ -85,50 +85,50 @@ class CallObserver::Parts {
     strikes.review_host();
   }
 
-  void on_state(Seat seat, PeerState state) {
-    Member& member = call.members[seat];
-    if (state == PeerState::kLeft || state == PeerState::kKicked) log.on_exit(seat);
-    if (state == PeerState::kConnected) media.on_joined(seat);
+  void on_state(NodeId node, PeerState state) {
+    Member& member = call.members[node];
+    if (state == PeerState::kLeft || state == PeerState::kKicked) log.on_exit(node);
+    if (state == PeerState::kConnected) media.on_joined(node);
     const bool disconnected = state == PeerState::kDisconnected;
     if (disconnected && !member.disconnected && member.local && member.live()) {
-      liveness.judge(seat);
-      const bool cut_off = call.is_cut_off(seat);
-      strikes.on_disconnected(seat, cut_off);
+      liveness.judge(node);
+      const bool cut_off = call.is_cut_off(node);
+      strikes.on_disconnected(node, cut_off);
       if (call.measuring()) {
         ++call.results.disconnected;
         call.results.cut_off += cut_off ? 1 : 0;
       }
     }
-    if (member.disconnected && !disconnected) liveness.on_reconnecting(seat);
+    if (member.disconnected && !disconnected) liveness.on_reconnecting(node);
     member.disconnected = disconnected;
-    hostless.review(seat);
+    hostless.review(node);
   }
 
-  void on_applied(Seat seat, const Applied& applied) {
-    call.members[seat].has_log = true;
+  void on_applied(NodeId node, const Applied& applied) {
+    call.members[node].has_log = true;
     if (meetings.may_follow_end_of_orders(applied)) log.on_orders_ended(applied.index);
-    log.on_applied(seat, applied, meetings.accounts_for(applied));
-    hostless.on_applied(seat);
-    if (applied.kind == EventKind::kJoin && applied.from == call.members[seat].name) {
-      media.on_joined(seat);
+    log.on_applied(node, applied, meetings.accounts_for(applied));
+    hostless.on_applied(node);
+    if (applied.kind == EventKind::kJoin && applied.from == call.members[node].name) {
+      media.on_joined(node);
     }
     const bool muted = applied.kind == EventKind::kMute;
     if ((muted || applied.kind == EventKind::kUnmute) &&
-        applied.target == call.members[seat].name) {
-      media.set_muted(seat, muted);
+        applied.target == call.members[node].name) {
+      media.set_muted(node, muted);
     }
     if (applied.kind != EventKind::kKick && applied.kind != EventKind::kMute) return;
-    const Seat target = call.seat_named(applied.target);
-    if (target == kNoSeat) return;
-    media.on_silenced(seat, target);
+    const NodeId target = call.node_named(applied.target);
+    if (target == kNoNode) return;
+    media.on_silenced(node, target);
     if (applied.kind == EventKind::kMute) return;
     call.members[target].kicked = true;
     set(target, &Member::departed, true);
   }
 
   CallState call;
-  std::set<Seat> moderators;  // each by its own report
-  std::set<Seat> pardoned;    // an unban has been asked for since the last kick
+  std::set<NodeId> moderators;  // each by its own report
+  std::set<NodeId> pardoned;    // an unban has been asked for since the last kick
   TreeRules tree{call};
   SlotRules slots{call};
   UplinkRules uplinks{call, slots};
@@ -154,99 +154,99 @@ void CallObserver::listen(std::function<void(Violation, std::string_view)> liste
 
 void CallObserver::excuse_lost_addresses() { parts_->call.excuses_lost_addresses = true; }
 
-void CallObserver::add_member(Seat seat, const MemberTruth& member) {
+void CallObserver::add_member(NodeId node, const MemberTruth& member) {
   Parts& parts = *parts_;
-  while (parts.call.seats() <= seat) {
+  while (parts.call.nodes() <= node) {
     parts.call.members.emplace_back();
-    parts.call.network.add_seat();
-    parts.tree.add_seat();
-    parts.slots.add_seat();
-    parts.uplinks.add_seat();
-    parts.sources.add_seat();
-    parts.hostless.add_seat();
-    parts.log.add_seat();
-    parts.chair.add_seat();
-    parts.meetings.add_seat();
-    parts.liveness.add_seat();
-    parts.media.add_seat();
-    parts.strikes.add_seat();
+    parts.call.network.add_node();
+    parts.tree.add_node();
+    parts.slots.add_node();
+    parts.uplinks.add_node();
+    parts.sources.add_node();
+    parts.hostless.add_node();
+    parts.log.add_node();
+    parts.chair.add_node();
+    parts.meetings.add_node();
+    parts.liveness.add_node();
+    parts.media.add_node();
+    parts.strikes.add_node();
   }
-  static_cast<MemberTruth&>(parts.call.members[seat]) = member;
-  parts.call.network.set_access(seat, member.access);
+  static_cast<MemberTruth&>(parts.call.members[node]) = member;
+  parts.call.network.set_access(node, member.access);
 }
 
-void CallObserver::started(Time now, Seat seat, Disk disk) {
+void CallObserver::started(Time now, NodeId node, Disk disk) {
   Parts& parts = parts_->at(now);
-  Member& member = parts.call.members[seat];
+  Member& member = parts.call.members[node];
   member.may_vote = ++member.run == 1;
   member.departed = member.kicked;
   member.has_log &= disk != Disk::kEmpty;
   member.lost_disk |= disk != Disk::kIntact;
-  parts.call.network.on_started(seat);
-  parts.log.on_started(seat, disk);
-  parts.chair.on_started(seat);
-  parts.meetings.on_started(seat);
-  parts.media.on_started(seat);
-  parts.set(seat, &Member::running, true);
+  parts.call.network.on_started(node);
+  parts.log.on_started(node, disk);
+  parts.chair.on_started(node);
+  parts.meetings.on_started(node);
+  parts.media.on_started(node);
+  parts.set(node, &Member::running, true);
 }
 
-void CallObserver::identify(Seat seat, MemberId id) { parts_->call.members[seat].id = id; }
+void CallObserver::identify(NodeId node, MemberId id) { parts_->call.members[node].id = id; }
 
-void CallObserver::leaving(Time now, Seat seat) {
-  parts_->at(now).meetings.on_leaving(seat);
-  parts_->set(seat, &Member::departed, true);
+void CallObserver::leaving(Time now, NodeId node) {
+  parts_->at(now).meetings.on_leaving(node);
+  parts_->set(node, &Member::departed, true);
 }
 
-void CallObserver::stopped(Time now, Seat seat) {
+void CallObserver::stopped(Time now, NodeId node) {
   Parts& parts = parts_->at(now);
-  parts.set(seat, &Member::running, false);
-  parts.sources.end_tenure(seat);
-  parts.tree.on_stopped(seat);
-  parts.slots.on_stopped(seat);
-  parts.roles.on_stopped(seat);
-  parts.log.on_stopped(seat);
-  Member& member = parts.call.members[seat];
+  parts.set(node, &Member::running, false);
+  parts.sources.end_tenure(node);
+  parts.tree.on_stopped(node);
+  parts.slots.on_stopped(node);
+  parts.roles.on_stopped(node);
+  parts.log.on_stopped(node);
+  Member& member = parts.call.members[node];
   member.paused = member.disconnected = member.joined = false;
-  member.named_host = kNoSeat;
+  member.named_host = kNoNode;
   member.admitted_at = member.originated_at = kLongAgo;
 }
 
-void CallObserver::lost(Time now, Seat seat) {
-  stopped(now, seat);
-  parts_->call.members[seat].lost = true;
-  parts_->log.on_lost(seat);
+void CallObserver::lost(Time now, NodeId node) {
+  stopped(now, node);
+  parts_->call.members[node].lost = true;
+  parts_->log.on_lost(node);
 }
 
-void CallObserver::set_paused(Time now, Seat seat, bool paused) {
-  parts_->at(now).set(seat, &Member::paused, paused);
+void CallObserver::set_paused(Time now, NodeId node, bool paused) {
+  parts_->at(now).set(node, &Member::paused, paused);
 }
 
-void CallObserver::set_access(Time now, Seat seat, const Access& access) {
+void CallObserver::set_access(Time now, NodeId node, const Access& access) {
   Parts& parts = parts_->at(now);
-  parts.call.members[seat].access = access;
-  parts.call.network.set_access(seat, access);
+  parts.call.members[node].access = access;
+  parts.call.network.set_access(node, access);
   parts.review_hosts();
 }
 
-void CallObserver::floor_passed(Time now, uint32_t floor, Seat holder) {
+void CallObserver::floor_passed(Time now, uint32_t floor, NodeId holder) {
   Parts& parts = parts_->at(now);
-  for (Seat seat = 0; seat < parts.call.seats(); ++seat) {
-    if (holder == seat || holder == kNoSeat) parts.strikes.on_stops_listening(seat, floor);
+  for (NodeId node = 0; node < parts.call.nodes(); ++node) {
+    if (holder == node || holder == kNoNode) parts.strikes.on_stops_listening(node, floor);
   }
   parts.call.holders[floor] = holder;
-  for (Seat seat = 0; seat < parts.call.seats(); ++seat) parts.media.update(seat);
+  for (NodeId node = 0; node < parts.call.nodes(); ++node) parts.media.update(node);
 }
 
 void CallObserver::set_rendezvous_up(Time now, bool up, bool has_quorum, uint8_t sound) {
   constexpr Duration kShortOutage = 10s;
   CallState& call = parts_->at(now).call;
   call.network.set_rendezvous_up(up, has_quorum, sound);
-  if (call.down_since < now - kShortOutage) call.last_host = kNoSeat;
+  if (call.down_since < now - kShortOutage) call.last_host = kNoNode;
   call.down_since = up ? kNever : std::min(call.down_since, now);
 }
 
-void CallObserver::on_arrival(Time now, Seat seat, Seat from) {
-  parts_->at(now).call.network.on_arrival(from, seat, now);
+void CallObserver::on_arrival(Time now, NodeId node, NodeId from) {
+  parts_->at(now).call.network.on_arrival(from, node, now);
 }
 
 void CallObserver::on_keeper_forgot(Time now) {
@@ -254,7 +254,7 @@ void CallObserver::on_keeper_forgot(Time now) {
   call.awaits_reopening = true;
   call.forgot_at = now;
   call.last_host = call.host();
-  if (call.last_host != kNoSeat) call.last_hosts_run = call.members[call.last_host].run;
+  if (call.last_host != kNoNode) call.last_hosts_run = call.members[call.last_host].run;
   parts_->log.on_keeper_forgot();
 }
 
@@ -277,136 +277,136 @@ void CallObserver::published(Time now, const Stamp& stamp) {
   if (stamp.floor != kNoFloor) parts.liveness.on_published(stamp);
 }
 
-void CallObserver::struck(Time now, uint32_t event, Seat victim, Blow blow, uint32_t round) {
+void CallObserver::struck(Time now, uint32_t event, NodeId victim, Blow blow, uint32_t round) {
   parts_->at(now).strikes.on_struck(event, round, victim, blow);
 }
 
-void CallObserver::requested(Time now, Seat seat, const Request& request) {
-  parts_->at(now).log.on_request(seat, request);
+void CallObserver::requested(Time now, NodeId node, const Request& request) {
+  parts_->at(now).log.on_request(node, request);
   if (request.kind == RequestKind::kKick)
-    parts_->pardoned.erase(parts_->call.seat_named(request.target));
+    parts_->pardoned.erase(parts_->call.node_named(request.target));
   if (request.kind == RequestKind::kUnban)
-    parts_->pardoned.insert(parts_->call.seat_named(request.target));
+    parts_->pardoned.insert(parts_->call.node_named(request.target));
   parts_->chair.on_request(request);
-  parts_->meetings.on_request(seat, request);
+  parts_->meetings.on_request(node, request);
   if (request.kind == RequestKind::kTransferHost) parts_->hostless.on_transfer_ordered();
 }
 
-void CallObserver::on_trace(Time now, Seat seat, const Trace& step) {
+void CallObserver::on_trace(Time now, NodeId node, const Trace& step) {
   Parts& parts = parts_->at(now);
-  parts.sources.on_trace(seat, step);
+  parts.sources.on_trace(node, step);
   if (step.kind == TraceKind::kUploadSent) return;
-  if (parts.tree.on_trace(seat, step)) parts.strikes.on_parent_changed();
-  parts.slots.on_trace(seat, step);
-  parts.roles.on_trace(seat, step);
+  if (parts.tree.on_trace(node, step)) parts.strikes.on_parent_changed();
+  parts.slots.on_trace(node, step);
+  parts.roles.on_trace(node, step);
   if (step.kind == TraceKind::kFeedSent) {
-    return parts.liveness.on_feed_sent(seat, step.other, step.generation);
+    return parts.liveness.on_feed_sent(node, step.other, step.generation);
   }
   if (step.kind == TraceKind::kAdmitted || step.kind == TraceKind::kOriginated) {
-    return parts.liveness.on_feed(seat, step.generation);
+    return parts.liveness.on_feed(node, step.generation);
   }
-  if (step.kind == TraceKind::kHostBegan && parts.call.members[seat].shunned)
-    parts.call.network.set_awake(seat, true);
+  if (step.kind == TraceKind::kHostBegan && parts.call.members[node].shunned)
+    parts.call.network.set_awake(node, true);
   if (step.kind == TraceKind::kHostBegan || step.kind == TraceKind::kHostEnded)
     parts.review_hosts();
   if (step.kind == TraceKind::kAttemptBegan &&
       step.detail != static_cast<uint64_t>(AttemptKind::kStandby)) {
-    parts.strikes.on_attempt(seat, step.other);
+    parts.strikes.on_attempt(node, step.other);
   }
-  if (!parts.call.members[seat].local) return;
+  if (!parts.call.members[node].local) return;
   if (const std::string path = path_of(step); !path.empty()) ++parts.call.results.paths[path];
 }
 
-void CallObserver::on_event(Time now, Seat seat, const Event& event) {
+void CallObserver::on_event(Time now, NodeId node, const Event& event) {
   Parts& parts = parts_->at(now);
-  parts.chair.on_event(seat, event);
-  if (const auto* changed = std::get_if<StateChanged>(&event)) parts.on_state(seat, changed->state);
+  parts.chair.on_event(node, event);
+  if (const auto* changed = std::get_if<StateChanged>(&event)) parts.on_state(node, changed->state);
   if (const auto* host = std::get_if<HostChanged>(&event)) {
-    parts.call.members[seat].named_host = parts.call.seat_named(host->name);
-    parts.hostless.on_host_named(seat);
+    parts.call.members[node].named_host = parts.call.node_named(host->name);
+    parts.hostless.on_host_named(node);
   }
   if (const auto* began = std::get_if<HistoryBegan>(&event))
-    parts.call.members[seat].history = began->id;
-  if (const auto* applied = std::get_if<Applied>(&event)) parts.on_applied(seat, *applied);
-  parts.meetings.on_event(seat, event);
-  if (const auto* gone = std::get_if<Forgotten>(&event)) parts.log.on_forgotten(seat, *gone);
+    parts.call.members[node].history = began->id;
+  if (const auto* applied = std::get_if<Applied>(&event)) parts.on_applied(node, *applied);
+  parts.meetings.on_event(node, event);
+  if (const auto* gone = std::get_if<Forgotten>(&event)) parts.log.on_forgotten(node, *gone);
   if (const auto* deleted = std::get_if<ChatDeleted>(&event))
     parts.log.on_deleted(deleted->through);
   if (const auto* order = std::get_if<OrderApplied>(&event);
       order && order->kind == OrderApplied::Kind::kUnban)
-    parts.log.on_unbanned(seat, order->target);
+    parts.log.on_unbanned(node, order->target);
   if (const auto* order = std::get_if<OrderApplied>(&event);
       order && order->kind == OrderApplied::Kind::kPromote) {
-    if (const Seat target = parts.call.seat_named(order->target); target != kNoSeat)
+    if (const NodeId target = parts.call.node_named(order->target); target != kNoNode)
       parts.call.members[target].promoted = true;
   }
   if (const auto* changed = std::get_if<ModeratorsChanged>(&event)) {
-    parts.moderators.erase(seat);
-    if (std::ranges::count(changed->names, parts.call.members[seat].name) > 0)
-      parts.moderators.insert(seat);
+    parts.moderators.erase(node);
+    if (std::ranges::count(changed->names, parts.call.members[node].name) > 0)
+      parts.moderators.insert(node);
   }
-  if (const auto* acked = std::get_if<Acked>(&event)) parts.log.on_acked(seat, *acked);
-  if (const auto* refused = std::get_if<Refused>(&event)) parts.log.on_refused(seat, *refused);
-  if (std::holds_alternative<JoinRefused>(event) && parts.call.members[seat].local) {
+  if (const auto* acked = std::get_if<Acked>(&event)) parts.log.on_acked(node, *acked);
+  if (const auto* refused = std::get_if<Refused>(&event)) parts.log.on_refused(node, *refused);
+  if (std::holds_alternative<JoinRefused>(event) && parts.call.members[node].local) {
     ++parts.call.results.paths["join.refused"];
   }
 }
 
-void CallObserver::on_deliver(Time now, Seat seat, const Delivery& delivery) {
+void CallObserver::on_deliver(Time now, NodeId node, const Delivery& delivery) {
   Parts& parts = parts_->at(now);
   CallState& call = parts.call;
-  parts.chair.on_received(seat, "media");
+  parts.chair.on_received(node, "media");
   const std::optional<Stamp>& stamp = delivery.stamp;
-  if (!stamp || stamp->speaker >= call.seats() ||
+  if (!stamp || stamp->speaker >= call.nodes() ||
       (stamp->floor >= call.truth.floors && stamp->floor != kNoFloor) ||
       call.members[stamp->speaker].id != delivery.speaker) [[unlikely]] {
-    call.violated(Violation::kWrongMedia, seat, "was given {} bytes that {} did not send so",
-                  delivery.bytes, call.name_of(call.seat_of(delivery.speaker)));
+    call.violated(Violation::kWrongMedia, node, "was given {} bytes that {} did not send so",
+                  delivery.bytes, call.name_of(call.node_of(delivery.speaker)));
     return;
   }
-  if (parts.log.has_silenced(seat, stamp->speaker)) [[unlikely]] {
-    call.violated(Violation::kWrongMedia, seat, "was given {}'s media after muting or kicking them",
+  if (parts.log.has_silenced(node, stamp->speaker)) [[unlikely]] {
+    call.violated(Violation::kWrongMedia, node, "was given {}'s media after muting or kicking them",
                   call.name_of(stamp->speaker));
   }
-  if (stamp->speaker == seat) return;
-  parts.meetings.on_deliver(seat, stamp->speaker, stamp->captured);
-  parts.sources.on_used(seat,
+  if (stamp->speaker == node) return;
+  parts.meetings.on_deliver(node, stamp->speaker, stamp->captured);
+  parts.sources.on_used(node,
                         {delivery.packet, stamp->captured, static_cast<uint16_t>(delivery.bytes),
                          stamp->speaker, stamp->floor, stamp->kind},
                         delivery.during, false);
-  if (stamp->floor != kNoFloor) parts.liveness.on_delivered(seat, *stamp);
-  if (const auto silence = parts.media.on_deliver(seat, *stamp, delivery.bytes)) {
-    parts.strikes.on_silence_ended(seat, *silence);
+  if (stamp->floor != kNoFloor) parts.liveness.on_delivered(node, *stamp);
+  if (const auto silence = parts.media.on_deliver(node, *stamp, delivery.bytes)) {
+    parts.strikes.on_silence_ended(node, *silence);
   }
 }
 
-void CallObserver::overhear(Time now, Seat seat, const LinkEnd& fact) {
-  parts_->at(now).sources.on_link(seat, fact);
+void CallObserver::overhear(Time now, NodeId node, const LinkEnd& fact) {
+  parts_->at(now).sources.on_link(node, fact);
 }
 
-void CallObserver::overhear(Time now, Seat seat, const Opened& fact) {
-  parts_->at(now).sources.on_opened(seat, fact);
+void CallObserver::overhear(Time now, NodeId node, const Opened& fact) {
+  parts_->at(now).sources.on_opened(node, fact);
 }
 
-void CallObserver::overhear(Time now, Seat seat, const Sealed& fact) {
+void CallObserver::overhear(Time now, NodeId node, const Sealed& fact) {
   Parts& parts = parts_->at(now);
-  const Seat receiver = parts.sources.receiver_of(fact.link);
-  if (receiver == kNoSeat) return;
+  const NodeId receiver = parts.sources.receiver_of(fact.link);
+  if (receiver == kNoNode) return;
   parts.chair.on_received(receiver, "media");
-  if (parts.log.has_kicked(seat, receiver)) [[unlikely]] {
-    parts.call.violated(Violation::kWrongMedia, seat,
+  if (parts.log.has_kicked(node, receiver)) [[unlikely]] {
+    parts.call.violated(Violation::kWrongMedia, node,
                         "sent {}'s media to {} after applying its kick",
                         parts.call.name_of(fact.packet.speaker), parts.call.name_of(receiver));
   }
-  if (fact.for_others) return parts.uplinks.on_relayed(seat, receiver, fact.packet);
-  parts.sources.on_sealed(seat, receiver, fact.packet);
-  if (parts.sources.is_uploading(seat, receiver)) {
-    if (fact.packet.speaker != seat) parts.uplinks.on_relayed(seat, receiver, fact.packet);
+  if (fact.for_others) return parts.uplinks.on_relayed(node, receiver, fact.packet);
+  parts.sources.on_sealed(node, receiver, fact.packet);
+  if (parts.sources.is_uploading(node, receiver)) {
+    if (fact.packet.speaker != node) parts.uplinks.on_relayed(node, receiver, fact.packet);
     return;
   }
-  if (!parts.slots.holds_slot(seat, receiver)) return;
-  parts.sources.on_used(seat, fact.packet, fact.during, true);
-  parts.uplinks.on_forwarded(seat, receiver, fact.packet);
+  if (!parts.slots.holds_slot(node, receiver)) return;
+  parts.sources.on_used(node, fact.packet, fact.during, true);
+  parts.uplinks.on_forwarded(node, receiver, fact.packet);
 }
 
 void CallObserver::on_send(Time now, size_t udp_payload_bytes) {
@@ -414,15 +414,15 @@ void CallObserver::on_send(Time now, size_t udp_payload_bytes) {
   if (call.measuring()) call.results.bytes_sent += udp_payload_bytes;
 }
 
-void CallObserver::on_uplink_load(Time now, Seat seat, uint64_t total_bytes, uint64_t held_up) {
-  parts_->at(now).uplinks.on_offered(seat, total_bytes, held_up);
+void CallObserver::on_uplink_load(Time now, NodeId node, uint64_t total_bytes, uint64_t held_up) {
+  parts_->at(now).uplinks.on_offered(node, total_bytes, held_up);
 }
 
-void CallObserver::on_control_received(Time now, Seat seat, Seat from) {
+void CallObserver::on_control_received(Time now, NodeId node, NodeId from) {
   Parts& parts = parts_->at(now);
-  parts.strikes.on_control(seat);
-  parts.chair.on_datagram(seat, from);
-  parts.call.network.on_arrival(from, seat, now);
+  parts.strikes.on_control(node);
+  parts.chair.on_datagram(node, from);
+  parts.call.network.on_arrival(from, node, now);
 }
 
 void CallObserver::tick(Time now) {
@@ -453,30 +453,32 @@ void CallObserver::finish(Time now, bool counts_call) {
   if (!counts_call) return;
   parts.call.count_violations_of_lost_peers();
   ++parts.call.results.calls;
-  parts.call.results.peers += parts.call.seats();
+  parts.call.results.peers += parts.call.nodes();
   parts.call.results.host_changes += parts.roles.host_changes();
   parts.call.results.root_changes += parts.roles.root_changes();
 }
 
-Seat CallObserver::host() const { return parts_->call.host(); }
-Seat CallObserver::root() const { return parts_->call.root(); }
-Seat CallObserver::parent_of(Seat seat) const { return parts_->call.parent_of(seat); }
-Seat CallObserver::seat_of(MemberId member) const { return parts_->call.seat_of(member); }
-bool CallObserver::relays_for_others(Seat seat) const {
-  return parts_->uplinks.relayed_kbps(seat) > 0;
+NodeId CallObserver::host() const { return parts_->call.host(); }
+NodeId CallObserver::root() const { return parts_->call.root(); }
+NodeId CallObserver::parent_of(NodeId node) const { return parts_->call.parent_of(node); }
+NodeId CallObserver::node_of(MemberId member) const { return parts_->call.node_of(member); }
+bool CallObserver::relays_for_others(NodeId node) const {
+  return parts_->uplinks.relayed_kbps(node) > 0;
 }
-std::string_view CallObserver::name_of(Seat seat) const { return parts_->call.name_of(seat); }
-bool CallObserver::is_voter(Seat seat) const { return parts_->call.is_voter(seat); }
+std::string_view CallObserver::name_of(NodeId node) const { return parts_->call.name_of(node); }
+bool CallObserver::is_voter(NodeId node) const { return parts_->call.is_voter(node); }
 bool CallObserver::is_kept_by_servers() const { return parts_->call.is_kept_by_servers(); }
 Quorum CallObserver::best_quorum() const { return parts_->call.best_quorum(); }
-bool CallObserver::has_path(Seat from, Seat to) const { return parts_->call.has_path(from, to); }
-bool CallObserver::can_acknowledge(Seat host) const { return parts_->call.can_acknowledge(host); }
-bool CallObserver::is_cut_off(Seat seat) const { return parts_->call.is_cut_off(seat); }
-bool CallObserver::is_apart(Seat seat) const { return parts_->call.is_apart(seat); }
+bool CallObserver::has_path(NodeId from, NodeId to) const {
+  return parts_->call.has_path(from, to);
+}
+bool CallObserver::can_acknowledge(NodeId host) const { return parts_->call.can_acknowledge(host); }
+bool CallObserver::is_cut_off(NodeId node) const { return parts_->call.is_cut_off(node); }
+bool CallObserver::is_apart(NodeId node) const { return parts_->call.is_apart(node); }
 
-bool CallObserver::has_children(Seat seat) const {
-  for (Seat other = 0; other < parts_->call.seats(); ++other) {
-    if (parent_of(other) == seat) return true;
+bool CallObserver::has_children(NodeId node) const {
+  for (NodeId other = 0; other < parts_->call.nodes(); ++other) {
+    if (parent_of(other) == node) return true;
   }
   return false;
 }

@@ -27,22 +27,22 @@ class CallObserver {
   void excuse_lost_addresses();
 
   // ---- The truth. Tell it before the peer acts on it.
-  // Once for each seat, before anything else names it.
-  void add_member(Seat seat, const MemberTruth& member);
+  // Once for each node, before anything else names it.
+  void add_member(NodeId node, const MemberTruth& member);
   // Before each run's Peer is constructed. A first run's disk is kIntact.
-  void started(Time now, Seat seat, Disk disk);
+  void started(Time now, NodeId node, Disk disk);
   // As soon as the Peer exists.
-  void identify(Seat seat, MemberId id);
+  void identify(NodeId node, MemberId id);
   // Told to leave: no longer a live member, though its steps are still checked.
-  void leaving(Time now, Seat seat);
+  void leaving(Time now, NodeId node);
   // The process is gone: killed, or ended after leaving or a kick.
-  void stopped(Time now, Seat seat);
+  void stopped(Time now, NodeId node);
   // Stopped with its whole machine, whose result is lost and whose last words may be missing.
-  void lost(Time now, Seat seat);
-  void set_paused(Time now, Seat seat, bool paused);
-  void set_access(Time now, Seat seat, const Access& access);
-  // With kNoSeat the floor is vacant: it has no source, so nothing is due from it.
-  void floor_passed(Time now, uint32_t floor, Seat holder);
+  void lost(Time now, NodeId node);
+  void set_paused(Time now, NodeId node, bool paused);
+  void set_access(Time now, NodeId node, const Access& access);
+  // With kNoNode the floor is vacant: it has no source, so nothing is due from it.
+  void floor_passed(Time now, uint32_t floor, NodeId holder);
   // Whether any server is up, and whether enough are for the keeper to answer.
   void set_rendezvous_up(Time now, bool up, bool has_quorum = true, uint8_t sound = 0b111);
   void on_keeper_forgot(Time now);
@@ -51,30 +51,30 @@ class CallObserver {
   void published(Time now, const Stamp& stamp);
   // For each victim, before the blow lands and its floor passes; for a join, after add_member.
   // `event` indexes RunPlan::events, and `round` counts its repeats: one round gives each affected
-  // peer one sample. With kNoSeat the whole call is affected and nobody is a victim.
-  void struck(Time now, uint32_t event, Seat victim, Blow blow, uint32_t round = 0);
-  // Before Peer::submit. Ids are unique for the seat, across its runs.
-  void requested(Time now, Seat seat, const Request& request);
+  // peer one sample. With kNoNode the whole call is affected and nobody is a victim.
+  void struck(Time now, uint32_t event, NodeId victim, Blow blow, uint32_t round = 0);
+  // Before Peer::submit. Ids are unique for the node, across its runs.
+  void requested(Time now, NodeId node, const Request& request);
 
   // ---- What peers do.
-  void on_trace(Time now, Seat seat, const Trace& step);
-  void on_event(Time now, Seat seat, const Event& event);
-  void on_deliver(Time now, Seat seat, const Delivery& delivery);
+  void on_trace(Time now, NodeId node, const Trace& step);
+  void on_event(Time now, NodeId node, const Event& event);
+  void on_deliver(Time now, NodeId node, const Delivery& delivery);
   // All that the peer's Wiretap overhears.
-  void overhear(Time now, Seat seat, const LinkEnd& fact);
-  void overhear(Time now, Seat seat, const Opened& fact);
-  void overhear(Time now, Seat seat, const Sealed& fact);
+  void overhear(Time now, NodeId node, const LinkEnd& fact);
+  void overhear(Time now, NodeId node, const Opened& fact);
+  void overhear(Time now, NodeId node, const Sealed& fact);
   // Each Driver::send, whatever becomes of the datagram.
   void on_send(Time now, size_t udp_payload_bytes);
-  // All that has been offered to the seat's uplink so far, and how many datagrams of it met a long
+  // All that has been offered to the node's uplink so far, and how many datagrams of it met a long
   // or full queue. Call before each tick, if it is known.
-  void on_uplink_load(Time now, Seat seat, uint64_t total_bytes, uint64_t held_up);
+  void on_uplink_load(Time now, NodeId node, uint64_t total_bytes, uint64_t held_up);
   // Each datagram that reaches a peer and was sent as Cargo::kControl, or by a rendezvous.
-  // `from` is who put it on the wire, and is no seat for a server.
-  void on_control_received(Time now, Seat seat, Seat from = kNoSeat);
+  // `from` is who put it on the wire, and is no node for a server.
+  void on_control_received(Time now, NodeId node, NodeId from = kNoNode);
 
   // A datagram has reached a peer on another machine, where it is counted.
-  void on_arrival(Time now, Seat seat, Seat from);
+  void on_arrival(Time now, NodeId node, NodeId from);
   // About every kTickInterval.
   void tick(Time now);
   // After the measured time, run on with media and no new faults for kRunOut, so that the last
@@ -87,20 +87,20 @@ class CallObserver {
   void finish(Time now, bool counts_call = true);
 
   // ---- The call as its trace shows it, for choosing victims.
-  Seat host() const;  // the running host of the newest term, or kNoSeat
-  Seat root() const;  // the running root of the newest epoch, or kNoSeat
-  Seat parent_of(Seat seat) const;
-  bool has_children(Seat seat) const;
-  bool relays_for_others(Seat seat) const;  // media, in the last second
-  std::string_view name_of(Seat seat) const;
-  bool is_voter(Seat seat) const;
+  NodeId host() const;  // the running host of the newest term, or kNoNode
+  NodeId root() const;  // the running root of the newest epoch, or kNoNode
+  NodeId parent_of(NodeId node) const;
+  bool has_children(NodeId node) const;
+  bool relays_for_others(NodeId node) const;  // media, in the last second
+  std::string_view name_of(NodeId node) const;
+  bool is_voter(NodeId node) const;
   bool is_kept_by_servers() const;
-  Seat seat_of(MemberId member) const;
+  NodeId node_of(MemberId member) const;
   Quorum best_quorum() const;
-  bool has_path(Seat from, Seat to) const;  // two-way, direct or relayed
-  bool can_acknowledge(Seat host) const;
-  bool is_cut_off(Seat seat) const;
-  bool is_apart(Seat seat) const;  // from the largest part of the call, where the floors belong
+  bool has_path(NodeId from, NodeId to) const;  // two-way, direct or relayed
+  bool can_acknowledge(NodeId host) const;
+  bool is_cut_off(NodeId node) const;
+  bool is_apart(NodeId node) const;  // from the largest part of the call, where the floors belong
 
  private:
   class Parts;

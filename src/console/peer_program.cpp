@@ -55,6 +55,7 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
     view_->on_sdp(speaker, track, file);
   }
   void on_warning(const std::string& text) override { view_->on_warning(text); }
+  void on_warning(const Reason& what) override { view_->on_warning(what.text); }
   void on_ready_to_sleep() override { view_->on_ready_to_sleep(); }
   void on_leaving() override {
     leaving_ = true;
@@ -115,7 +116,7 @@ PeerProgram::PeerProgram(const PeerProgramOptions& options)
   }
   loop_.on_failure([this](const std::exception& error) {
     if (dynamic_cast<const std::system_error*>(&error) == nullptr) throw;
-    on_warning(error.what());  // a failed system call costs only what needed it
+    view_->on_warning(error.what());  // a failed system call costs only what needed it
   });
   view_->on_ready(addresses());
   if (options.is_unattended) session_.set_devices(boot_time(), standing_wish_.emplace());
@@ -165,7 +166,7 @@ bool PeerProgram::keeps_devices_on(const Event& event) {
   Devices devices = *standing_wish_;
   devices.microphone &= !is_microphone_muted_;
   session_.set_devices(boot_time(), devices);
-  if (off->is_by_absence()) on_warning("they are on again, since this peer is unattended");
+  if (off->is_by_absence()) view_->on_warning("they are on again, since this peer is unattended");
   return true;
 }
 

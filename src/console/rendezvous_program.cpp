@@ -49,6 +49,8 @@ std::string metrics_of(const web::ServerCounters& total) {
       figure("", "http_connections_total", "Connections accepted", total.connections),
       figure("", "http_requests_total", "HTTP requests", total.requests),
       figure("", "http_refused_total", "Connections refused for want of room", total.refused_full),
+      figure("", "http_shed_total", "Connections closed because they had waited too long for TLS",
+             total.shed),
       figure("", "foreign_origins_total", "WebSockets refused to pages of other sites",
              total.refused_origin),
       figure("", "page_messages_total", "Messages received from pages", total.messages),

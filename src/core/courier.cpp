@@ -38,17 +38,20 @@ bool Courier::is_in_call(MemberId member) const {
          (member == transport_.self().id || !shuts_out_(member));
 }
 
-std::string_view Courier::objection_to(const Request& request, const Member* recipient) {
-  if (request.text.size() > kMaxChatBytes) return "the message is longer than 900 bytes";
+Reason Courier::objection_to(const Request& request, const Member* recipient) {
+  if (request.text.size() > kMaxChatBytes) return plainly("the message is longer than 900 bytes");
   if (request.lifetime <= Duration{} || request.lifetime > kLongestMessageLife)
-    return "a message lasts for 1 to 30,000 ms";
-  if (!call_.may_send || !is_in_call(transport_.self().id)) return "this peer is not in the call";
+    return plainly("a message lasts for 1 to 30,000 ms");
+  if (!call_.may_send || !is_in_call(transport_.self().id))
+    return {Cause::kNotInCall, "this peer is not in the call"};
   if (!request.target.empty() || request.meant != kNobody) {
-    if (recipient == nullptr || !is_in_call(recipient->id)) return "no such member";
-    if (recipient->id == transport_.self().id) return "a private message is for another member";
+    if (recipient == nullptr || !is_in_call(recipient->id)) return plainly("no such member");
+    if (recipient->id == transport_.self().id)
+      return plainly("a private message is for another member");
   }
   if (!own_pace_.take(context_.now, cost_of(request.text.size(), kAuthorsByteCost), kAuthorsBurst))
-    return "too many messages: a member may send 2 kB a second, and each counts 100 bytes more";
+    return plainly(
+        "too many messages: a member may send 2 kB a second, and each counts 100 bytes more");
   return {};
 }
 
@@ -56,8 +59,8 @@ void Courier::submit(const Request& request) {
   const Member* recipient = request.meant != kNobody ? call_.roster().find(request.meant)
                             : request.target.empty() ? nullptr
                                                      : call_.roster().find_by_sight(request.target);
-  if (const std::string_view why = objection_to(request, recipient); !why.empty())
-    return context_.driver.notify(Refused{request.id, std::string(why)});
+  if (const Reason why = objection_to(request, recipient); !why.empty())
+    return context_.driver.notify(refusal_of(request.id, why));
   const ByteView text = bytes_of_text(request.text);
   Held& message = originate(recipient != nullptr ? recipient->id : kNobody, request.lifetime);
   if (recipient == nullptr) {

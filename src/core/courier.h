@@ -58,7 +58,7 @@ class Courier {
     Handing& handing(MemberId neighbour);
   };
 
-  std::string_view objection_to(const Request& request, const Member* recipient);
+  Reason objection_to(const Request& request, const Member* recipient);
   bool is_in_call(MemberId member) const;
   Held& originate(MemberId to, Duration lifetime);
   Held& hold(Held message);

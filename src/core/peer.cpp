@@ -39,13 +39,13 @@ class Peer::Parts final : private LinkListener, private FeedGate {
         links(context, *this, make_carrier),
         log(context, links, stored),
         media(context, links, log.view(), *this),
-        tree(context, links, log.view(), log, media),
+        tree(context, links, log.view(), log.host_role(), media),
         silent_members(context, links),
         courier(context, links, log.view(),
                 [this](MemberId member) {
                   return log.shuts_out(member) || log.guests().shuns(member);
                 }),
-        status(context, links, log.view(), log, tree.upstream(), media.late_speech()) {
+        status(context, links, log.view(), log.trouble(), tree, media.late_speech()) {
     if (context.config.relay_only) media.watch({.tiles = 0});
     if (!log.failure().empty()) context.departure.reach(Stage::kGone, now);
   }
@@ -211,7 +211,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
 
   void on_rejected(const Rejection& rejection) override { log.on_rejected(rejection); }
   void on_welcomed() override { log.on_welcomed(); }
-  void on_visitor(const control::Seat& run, std::string_view name) override {
+  void on_visitor(const control::RunId& run, std::string_view name) override {
     log.on_visitor(run, name);
   }
 
@@ -314,7 +314,8 @@ void Peer::submit(Time now, const Request& request) {
   if (parts_->stopped()) {
     // The log may recognise the request as a retry, and answer it.
     if (!is_for_tree && request.kind != RequestKind::kMessage) return parts_->log.submit(request);
-    parts_->context.driver.notify(Refused{request.id, "this peer is no longer in the call"});
+    parts_->context.driver.notify(
+        refusal_of(request.id, {Cause::kNotInCall, "this peer is no longer in the call"}));
     return;
   }
   parts_->handle(now, [&] {
@@ -443,6 +444,11 @@ void Peer::move_rendezvous(Time now, size_t server, const Address& address) {
 MemberId Peer::id() const { return parts_->links.self().id; }
 
 bool Peer::may_send() const { return parts_->log.view().may_send; }
+
+bool Peer::is_appointed() const {
+  const Member* own = parts_->log.view().moderator(id());
+  return own != nullptr && own->appointed();
+}
 
 PeerState Peer::state() const { return parts_->status.state(); }
 

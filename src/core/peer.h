@@ -86,6 +86,8 @@ class Peer {
   PeerState state() const;
   // This run has caught up with the orders from before it began.
   bool may_send() const;
+  // This member is a moderator, and not just by a grant or as the stand-in.
+  bool is_appointed() const;
   const SendGate& gate() const;
   // Empty until the member's join has been applied here.
   std::string_view name_of(MemberId member) const;

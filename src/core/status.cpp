@@ -32,7 +32,9 @@ void Status::review() {
   }
   if (state_ == PeerState::kWaiting)
     announce(call_.waits ? PeerState::kDisconnected : PeerState::kJoining);
-  late_speech_.review(context_.now, upstream_.age(), is_speech_queued());
+  late_speech_.review(context_.now, upstream_.fed(), [this](MemberId speaker) {
+    return !is_speech_queued() && tree_.is_far_from(speaker);
+  });
   note_arrivals();
   note_host();
   announce(derive());
@@ -44,7 +46,8 @@ bool Status::is_overdue(Time last_had) const {
   return last_had <= context_.now - kDisconnectedAfter;
 }
 
-// On the way from the parent or at the root. Delay that shows both ways may be a longer route.
+// On the way from the parent or at the root, where the map may take it for distance. Delay that
+// shows both ways may be a longer route.
 bool Status::is_speech_queued() const {
   const Contact* parent = links_.find(upstream_.parent());
   const Contact* root = upstream_.is_root() ? &links_.self() : links_.find(upstream_.root());
@@ -103,52 +106,60 @@ bool Status::hosts_only_give_up() const {
   return hosts_since_served_ > (newest_may_last ? 2U : 1U) && is_overdue(served_at_);
 }
 
+// Until then it can name nobody, so the application has neither a root nor media.
+bool Status::is_inside() const {
+  return !call_.roster().members().empty() && call_.incarnation != 0;
+}
+
 PeerState Status::derive() const {
   const Time now = context_.now;
   // A host that commits something now and then may still never get to this peer's lines.
   const bool hosted =
       !is_overdue(std::min(hosted_at_, call_.chat_waits_since)) && !hosts_only_give_up();
-  // Until then it can name nobody, so the application has neither a root nor media.
-  const bool caught_up = !call_.roster().members().empty() && call_.incarnation != 0;
   if (is_overdue(call_.minority_since) || is_speech_overdue()) return PeerState::kDisconnected;
-  if (now - fresh_at_ < kRecoveringAfter && hosted && caught_up) return PeerState::kConnected;
+  if (now - fresh_at_ < kRecoveringAfter && hosted && is_inside()) return PeerState::kConnected;
   // While this peer was the root, its own beacons made it seem fed, although it heard nothing in
   // time.
   if (links_.budget().deaf) return PeerState::kDisconnected;
   if (is_overdue(in_touch_at_)) return PeerState::kDisconnected;
-  if (is_overdue(started_) && (!hosted || is_overdue(fed_at_))) {
+  // A run that is still joining has never had everything at once, so its wait dates from its start.
+  if (is_overdue(started_) && (state_ == PeerState::kJoining || !hosted || is_overdue(fed_at_)))
     return PeerState::kDisconnected;
-  }
   return state_ == PeerState::kConnected ? PeerState::kRecovering : state_;
 }
 
-std::string Status::why_disconnected() const {
+Reason Status::why_disconnected() const {
   const Time now = context_.now;
-  if (const std::string trouble(links_.trouble()); !trouble.empty()) {
-    const std::string awaited = trouble_.awaited();
-    return awaited.empty() ? trouble : trouble + ". Meanwhile " + awaited;
+  if (Reason trouble = links_.trouble(); !trouble.empty()) {
+    const Reason awaited = trouble_.awaited();
+    if (awaited.empty()) return trouble;
+    const bool is_named = trouble.cause != Cause::kOther && trouble.cause != Cause::kOtherPlain;
+    return {is_named ? trouble.cause : awaited.cause, trouble.text + ". Meanwhile " + awaited.text};
   }
-  if (links_.budget().deaf) return "this peer's downlink loses most datagrams, or is a second late";
+  if (links_.budget().deaf)
+    return {Cause::kPoorDownlink, "this peer's downlink loses most datagrams, or is a second late"};
   if (is_overdue(call_.hosted_at)) return trouble_.why_no_host();
-  if (is_overdue(in_touch_at_)) return "this peer hears no other member";
+  if (is_overdue(in_touch_at_)) return {Cause::kHearsNobody, "this peer hears no other member"};
   if (is_overdue(call_.minority_since))
     return "the call is split, and this peer is in the smaller part";
   if (hosts_only_give_up()) return "the call's last hosts each gave up within a second";
-  if (is_overdue(call_.current_at)) {
-    if (std::string awaited = trouble_.awaited(); !awaited.empty()) return awaited;
+  if (is_overdue(call_.current_at) || !is_inside()) {
+    if (Reason awaited = trouble_.awaited(); !awaited.empty()) return awaited;
+    if (call_.incarnation == 0) return "the call has a host, which has not admitted this peer yet";
     return "this peer is seconds behind on the call's events, and is catching up";
   }
   if (now - upstream_.fed_at() >= kRecoveringAfter) {
     return "no parent took this peer: they are full, have no media, or do not hear it";
   }
-  if (upstream_.age() > kFreshWithin) return "media arrives over a second late";
+  if (upstream_.age() > kFreshWithin) return plainly("media arrives over a second late");
   if (is_speech_overdue()) {
-    return late_speech_.is_over_a_second_late()
-               ? "speech arrives over a second late: the speaker's uplink is slow or overloaded"
-               : "speech arrives too late to be played: a link on its way is overloaded";
+    return plainly(
+        late_speech_.is_over_a_second_late()
+            ? "speech arrives over a second late: the speaker's uplink is slow or overloaded"
+            : "speech arrives too late to be played: a link on its way is overloaded");
   }
   if (is_overdue(upstream_.heard_above_at())) {
-    return "this peer hears the call, but is not heard";
+    return {Cause::kNotHeard, "this peer hears the call, but is not heard"};
   }
   if (is_overdue(call_.chat_waits_since)) {
     return "this peer's chat gets no answer: the call's disks or paths are slow, or it is flooded";
@@ -162,12 +173,12 @@ void Status::announce(PeerState next) {
   const bool has_cause = next == PeerState::kDisconnected || next == PeerState::kWaiting;
   if (repeated && (!has_cause || context_.now < explain_at_)) return;
   explain_at_ = context_.now + kExplainEvery;
-  std::string why(next == PeerState::kDisconnected ? why_disconnected() : "");
+  Reason why = next == PeerState::kDisconnected ? why_disconnected() : Reason{};
   if (next == PeerState::kWaiting && links_.is_behind_door_empty())
-    why = "the rendezvous knows of nobody in the meeting, which may be over";
-  if (std::exchange(why_, why) == why && repeated) return;
+    why = {Cause::kNobodyFound, "the rendezvous knows of nobody in the meeting, which may be over"};
+  if (std::exchange(why_, why.text) == why.text && repeated) return;
   state_ = next;
-  StateChanged change{next, std::move(why)};
+  StateChanged change{.state = next, .why = std::move(why.text), .cause = why.cause};
   change.needs_reopening = next == PeerState::kDisconnected && trouble_.needs_reopening();
   if (change.needs_reopening) change.reopening_waits_for = trouble_.reopening_waits_for();
   context_.driver.notify(change);

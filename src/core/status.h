@@ -6,7 +6,7 @@
 #include "core/media/late_speech.h"
 #include "core/membership/call_view.h"
 #include "core/network/links.h"
-#include "core/tree/upstream.h"
+#include "core/tree/tree.h"
 
 namespace lanternhall {
 
@@ -19,12 +19,13 @@ namespace lanternhall {
 class Status {
  public:
   Status(Context& context, const Links& links, const CallView& call, const HostTrouble& trouble,
-         const tree::Upstream& upstream, media::LateSpeech& late_speech)
+         const tree::Tree& tree, media::LateSpeech& late_speech)
       : context_(context),
         links_(links),
         call_(call),
         trouble_(trouble),
-        upstream_(upstream),
+        tree_(tree),
+        upstream_(tree.upstream()),
         late_speech_(late_speech) {}
 
   // Call ten times a second, and after each input while the state is not `connected`.
@@ -44,14 +45,16 @@ class Status {
   void note_host();
   bool hosts_only_give_up() const;
   bool is_overdue(Time last_had) const;
+  bool is_inside() const;
   PeerState derive() const;
-  std::string why_disconnected() const;
+  Reason why_disconnected() const;
   void announce(PeerState next);
 
   Context& context_;
   const Links& links_;
   const CallView& call_;
   const HostTrouble& trouble_;
+  const tree::Tree& tree_;
   const tree::Upstream& upstream_;
   media::LateSpeech& late_speech_;
 

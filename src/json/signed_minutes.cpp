@@ -252,7 +252,7 @@ Result<std::string> sign_minutes(const StoredState& stored, const StoredProfile&
   });
   if (suite.member_id(key.key) != profile.member) return Failure{"that is another member's key"};
   if (!own || !own->chairs()) return Failure{"only a moderator can sign the minutes"};
-  if (!authority) return Failure{std::string(control::explain(control::Verdict::kNoOwner))};
+  if (!authority) return Failure{control::explain(control::Verdict::kNoOwner).text};
   const std::span<const Json> lines = latest_meeting(log.lines);
   if (lines.empty()) return Failure{"nothing has happened yet that the minutes could hold"};
   const std::string file = signed_lines(

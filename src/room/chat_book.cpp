@@ -16,12 +16,6 @@ constexpr size_t kMaxWaiting = 100;
 constexpr std::string_view kRefused = "That cannot be done just now.";
 constexpr std::string_view kWarned = "Something is not as it should be, but the meeting goes on.";
 
-// The page's buttons say how the switches stand. A line would go on saying how they once stood.
-bool tells_of_a_switch(const CallEvent& warning) {
-  return warning.text.starts_with("your microphone is") ||
-         warning.text.starts_with("your camera is");
-}
-
 // What a control shows until the call has answered its order.
 void note_setting(Action action, const std::string& argument, json& asked) {
   if (action == Action::kDoor) asked["door"] = argument;
@@ -106,8 +100,10 @@ bool ChatBook::take(const CallEvent& event) {
       add(event.target == "reopen" ? "reopened" : "forgotten");
       return true;
     case Type::kWarning:
-      if (tells_of_a_switch(event)) return false;
-      add("warning", {{"text", plain_sentence(event.text, kWarned)}, {"why", event.text}});
+      // The page's buttons say how the switches stand. A line would go on saying how they once
+      // stood.
+      if (event.cause == CallCause::kStillSwitchedOff) return false;
+      add("warning", {{"text", plain_sentence(event, kWarned)}, {"why", event.text}});
       return true;
     default:
       return narrate(event);
@@ -117,7 +113,7 @@ bool ChatBook::take(const CallEvent& event) {
 void ChatBook::on_failure(const CallEvent& answer) {
   const auto line = waiting_.extract(answer.request);
   const auto order = orders_.extract(answer.request);
-  const std::string why = plain_sentence(answer.text, kRefused);
+  const std::string why = plain_sentence(answer, kRefused);
   if (answer.type == Type::kUnknown) {
     if (line) add("doubtful", {{"text", line.mapped()}});
     if (order)

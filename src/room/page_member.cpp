@@ -58,8 +58,8 @@ void PageMember::on_media(std::string_view speaker, const rtp::Delivery& deliver
   if (const auto report = report_event(speaker, delivery)) media_.on_event(now(), *report);
 }
 
-void PageMember::on_warning(const std::string& text) {
-  room().on_event({.type = Type::kWarning, .text = text});
+void PageMember::on_warning(const Reason& what) {
+  room().on_event(event_for(Type::kWarning, what));
 }
 
 void PageMember::on_ended() { room().on_event({Type::kEnded}); }

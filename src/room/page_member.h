@@ -37,7 +37,7 @@ class PageMember final : private CallSession::Listener, private Participant {
  private:
   void on_event(const Event& event) override;
   uint64_t taken_through() const override { return taken_through_; }
-  void on_warning(const std::string& text) override;
+  void on_warning(const Reason& what) override;
   void on_ended() override;
   void on_media(std::string_view speaker, const rtp::Delivery& delivery) override;
 

@@ -38,8 +38,7 @@ void QualityLog::on_event(Time now, const CallEvent& event) {
   if (event.type == Type::kRoot) note("root", symptoms_.root = event.name);
   if (event.type == Type::kState) {
     // The call's own reason may name a file or an address.
-    symptoms_.cut_off =
-        spares_sound_and_picture(event.text) ? "" : plain_sentence(event.text, kCutOff);
+    symptoms_.cut_off = spares_sound_and_picture(event.cause) ? "" : plain_sentence(event, kCutOff);
     note("state", word_for(event.state));
   }
 }

@@ -117,11 +117,11 @@ void Room::on_event(const CallEvent& event) {
       show("needs_reopening", event.target == "reopen");
       show("reopening_waits_for", event.names);
       show("why", event.text);
-      show("notice", plain_sentence(event.text, kCutOff));
-      show("reaches_nobody", is_about_the_network(event.text));
+      show("notice", plain_sentence(event, kCutOff));
+      show("reaches_nobody", event.cause == CallCause::kNetworkBlocks);
       break;
     case Type::kEnded:
-      on_ended(event.text);
+      on_ended(event);
       break;
     case Type::kPost:
       // Those that this member is catching up on are history.
@@ -173,11 +173,11 @@ void Room::on_event(const CallEvent& event) {
   }
 }
 
-void Room::on_ended(const std::string& why) {
+void Room::on_ended(const CallEvent& last) {
   show("ended", true);
-  show("name_refused", is_about_the_name(why));
-  show("why", why);
-  show("notice", plain_sentence(why, "Something went wrong, so try to join again."));
+  show("name_refused", is_about_the_name(last.cause));
+  show("why", last.text);
+  show("notice", plain_sentence(last, "Something went wrong, so try to join again."));
   // The page can ask for nothing more.
   if (own_.name.empty()) return;
   note_who_is_present();

@@ -62,7 +62,7 @@ class Room {
   std::string perform(const Save& save);
 
   void follow_members(bool mute_since_switched_on);
-  void on_ended(const std::string& why);
+  void on_ended(const CallEvent& last);
   void follow_own_mute(const CallEvent& event);
   void tell_of_unmute();
   void follow_meeting();

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <array>
 #include <cctype>
 
@@ -13,72 +12,59 @@ namespace {
 
 using Type = CallEvent::Type;
 
-enum class Topic : uint8_t { kOther, kName, kServer, kNetwork };
-
-struct Sentence {
-  std::string_view words;  // of the reason
-  std::string_view text;
-  Topic topic = Topic::kOther;
-};
-
-constexpr auto kSentences = std::to_array<Sentence>({
-    {"the name is kept",
-     "That name is kept for one of this meeting's moderators, so choose another, or open the "
-     "moderator's link.",
-     Topic::kName},
-    {"the name is ", "Someone else in this meeting has that name, so choose another.",
-     Topic::kName},
-    {"under another name",
-     "You are in this meeting under another name or spelling, so join with that one.",
-     Topic::kName},
-    {"knows of nobody in the meeting", "Nobody is found in the meeting, so it may be over."},
-    {"it has gone on without events that",
-     "The meeting was reopened without the last lines that you saw, so please join again."},
-    {"the invite was replaced", "This invitation no longer works, so ask for the new one."},
-    {"joined the call with this identity", "You have joined this meeting from somewhere else."},
-    {"version of Lanternhall",
-     "Not everyone here has the same version of Lanternhall, so some must upgrade."},
-    {"neither a member nor", "The meeting cannot be reached, so check your internet connection."},
-    {"This peer only listens",
-     "The meeting's server is not answering, and the others cannot hear or see you meanwhile."},
-    {"stores this call's events, does not answer",
-     "The meeting's server is not answering, so chat waits while sound and pictures go on.",
-     Topic::kServer},
-    {"has lost some or all", "Chat and newcomers have to wait until the meeting is reopened.",
-     Topic::kServer},
-    {"the reopening waits for", "Chat and newcomers have to wait until the meeting is reopened.",
-     Topic::kServer},
-    {"rendezvous is full", "The meeting's server is full, so nobody can join just now.",
-     Topic::kServer},
-    {"has no room for more", "The meeting's server has no room for more chat.", Topic::kServer},
-    {"no TURN relay", "Your network does not let the meeting through, so try another one.",
-     Topic::kNetwork},
-    {"no connection gets through",
-     "Your network does not let the meeting through, so try another one.", Topic::kNetwork},
-    {"downlink loses", "Your internet connection is too poor for the meeting just now."},
-    {"hears no other member", "Nobody else can be reached, so check your internet connection."},
-    {"but is not heard", "The others cannot hear you just now."},
-    {"no longer in the call", "You are no longer in the meeting."},
-    {"you started earlier", "This is the meeting that you started earlier."},
-    {"disk of the state folder", "Your computer's disk is full or not answering."},
-});
-
-// The first whose words the reason holds.
-const Sentence* sentence_for(std::string_view reason) {
-  for (const Sentence& sentence : kSentences) {
-    if (reason.find(sentence.words) != reason.npos) return &sentence;
+// Empty for the causes whose own text is plain enough, or is of no use to a visitor of the page.
+std::string_view sentence_for(CallCause cause) {
+  using enum CallCause;
+  switch (cause) {
+    case kNameKept:
+      return "That name is kept for one of this meeting's moderators, so choose another, or open "
+             "the "
+             "moderator's link.";
+    case kNameTaken:
+      return "Someone else in this meeting has that name, so choose another.";
+    case kOtherName:
+      return "You are in this meeting under another name or spelling, so join with that one.";
+    case kNobodyFound:
+      return "Nobody is found in the meeting, so it may be over.";
+    case kForked:
+      return "The meeting was reopened without the last lines that you saw, so please join again.";
+    case kInviteReplaced:
+      return "This invitation no longer works, so ask for the new one.";
+    case kJoinedElsewhere:
+      return "You have joined this meeting from somewhere else.";
+    case kOtherVersion:
+      return "Not everyone here has the same version of Lanternhall, so some must upgrade.";
+    case kOffline:
+      return "The meeting cannot be reached, so check your internet connection.";
+    case kOnlyListens:
+      return "The meeting's server is not answering, and the others cannot hear or see you "
+             "meanwhile.";
+    case kServerSilent:
+      return "The meeting's server is not answering, so chat waits while sound and pictures go on.";
+    case kAwaitsReopening:
+      return "Chat and newcomers have to wait until the meeting is reopened.";
+    case kServerFull:
+      return "The meeting's server is full, so nobody can join just now.";
+    case kNoRoomForChat:
+      return "The meeting's server has no room for more chat.";
+    case kNetworkBlocks:
+      return "Your network does not let the meeting through, so try another one.";
+    case kPoorDownlink:
+      return "Your internet connection is too poor for the meeting just now.";
+    case kHearsNobody:
+      return "Nobody else can be reached, so check your internet connection.";
+    case kNotHeard:
+      return "The others cannot hear you just now.";
+    case kNotInCall:
+      return "You are no longer in the meeting.";
+    case kEarlierCall:
+      return "This is the meeting that you started earlier.";
+    case kDiskFails:
+      return "Your computer's disk is full or not answering.";
+    default:
+      return {};
   }
-  return nullptr;
 }
-
-Topic topic_of(std::string_view reason) {
-  const Sentence* sentence = sentence_for(reason);
-  return sentence != nullptr ? sentence->topic : Topic::kOther;
-}
-
-constexpr auto kJargon = std::to_array<std::string_view>(
-    {"`", "--", "voter", "folder", "rendezvous", "council", "keeper", "peer", "identity", "NAT",
-     "UDP", "IPv", "WebRTC", "datagram", "host", "parent", "event", "port", "index"});
 
 constexpr auto kOrders = std::to_array<std::pair<std::string_view, std::string_view>>({
     {"promote", "made a moderator of"},
@@ -213,20 +199,23 @@ std::string words_for_order(Action action, std::string_view argument) {
   return {};
 }
 
-bool is_about_the_name(std::string_view reason) { return topic_of(reason) == Topic::kName; }
-
-bool is_about_the_network(std::string_view reason) { return topic_of(reason) == Topic::kNetwork; }
-
-bool spares_sound_and_picture(std::string_view reason) {
-  return topic_of(reason) == Topic::kServer;
+bool is_about_the_name(CallCause cause) {
+  using enum CallCause;
+  return cause == kNameTaken || cause == kNameKept || cause == kOtherName;
 }
 
-std::string plain_sentence(std::string_view reason, std::string_view otherwise) {
-  if (reason.empty()) return {};
-  if (const Sentence* known = sentence_for(reason)) return std::string(known->text);
-  const auto holds = [&](std::string_view words) { return reason.find(words) != reason.npos; };
-  if (std::ranges::any_of(kJargon, holds)) return std::string(otherwise);
-  std::string sentence(reason);
+bool spares_sound_and_picture(CallCause cause) {
+  using enum CallCause;
+  return cause == kServerSilent || cause == kAwaitsReopening || cause == kServerFull ||
+         cause == kNoRoomForChat;
+}
+
+std::string plain_sentence(const CallEvent& event, std::string_view otherwise) {
+  if (event.text.empty()) return {};
+  if (event.cause == CallCause::kOther) return std::string(otherwise);
+  if (const std::string_view known = sentence_for(event.cause); !known.empty())
+    return std::string(known);
+  std::string sentence = event.text;
   sentence[0] = static_cast<char>(std::toupper(static_cast<unsigned char>(sentence[0])));
   // What follows a cause is advice.
   if (const size_t stop = sentence.find(". "); stop != std::string::npos) {

@@ -24,14 +24,13 @@ bool deletes_all_meetings_chat(const CallEvent& event);
 // As on its button. Empty for a request that is neither a moderator's order nor about a hand.
 std::string words_for_order(Action action, std::string_view argument);
 
-// The call gives its reasons as clauses for whoever runs it. This gives one plain sentence, which
-// is `otherwise` if the reason is of no use to anyone else. An empty reason stays empty.
-std::string plain_sentence(std::string_view reason, std::string_view otherwise);
+// The call gives its reasons as clauses for whoever runs it. This gives one plain sentence for the
+// event's reason, which is `otherwise` if that is of no use to anyone else. An empty reason stays
+// empty.
+std::string plain_sentence(const CallEvent& event, std::string_view otherwise);
 
-// These are about such a reason.
-bool is_about_the_network(std::string_view reason);
-bool is_about_the_name(std::string_view reason);
-bool spares_sound_and_picture(std::string_view reason);
+bool is_about_the_name(CallCause cause);
+bool spares_sound_and_picture(CallCause cause);
 
 const char* word_for(CallState state);
 

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <utility>
 
-#include "rtp/codec_witness.h"
+#include "rtp/codec_detector.h"
 
 namespace lanternhall::rtp {
 namespace {

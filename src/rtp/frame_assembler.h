@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "rtp/codec_witness.h"
+#include "rtp/codec_detector.h"
 #include "rtp/parameter_sets.h"
 #include "rtp/vp8.h"
 

@@ -16,12 +16,12 @@ constexpr size_t kMoreThanRepairs = 50;
 }  // namespace
 
 bool Inspector::Source::playable() const {
-  return witness.codec() != Codec::kUnknown && witness.codec() != Codec::kDtmf;
+  return detector.codec() != Codec::kUnknown && detector.codec() != Codec::kDtmf;
 }
 
 void Inspector::Source::see(Time now, const Packet& packet) {
-  using Sign = CodecWitness::Sign;
-  const Sign sign = witness.see(packet);
+  using Sign = CodecDetector::Sign;
+  const Sign sign = detector.see(packet);
   if (sign == Sign::kNone || keyframe_timestamp == packet.timestamp) return;
   const bool has_parameters = now - parameters_came < kLongestSliceWait;
   parameters_came = sign == Sign::kParameters ? now : kLongAgo;
@@ -35,14 +35,14 @@ Inspector::Finding Inspector::inspect(Time now, const Packet& packet) {
   const bool had_paused = now - std::exchange(source.heard, now) > kLongestPause;
   source.ended = false;
   if (kind_ == MediaKind::kAudio) {
-    source.witness.hear(now, packet);
+    source.detector.hear(now, packet);
   } else {
     source.see(now, packet);
   }
   const bool awaits_slice = now - source.parameters_came < kLongestSliceWait;
   const bool keyframe = awaits_slice || source.keyframe_timestamp == packet.timestamp;
   // Padding may follow under the same timestamp, and relays would take it for a new keyframe.
-  if (source.witness.frame_ended()) source.keyframe_timestamp.reset();
+  if (source.detector.frame_ended()) source.keyframe_timestamp.reset();
 
   if (packet.ssrc != main_) {
     if (keyframe && had_paused) {  // an encoder that has started again under an earlier SSRC
@@ -55,15 +55,15 @@ Inspector::Finding Inspector::inspect(Time now, const Packet& packet) {
     if (takes_over(now, source)) make_main(packet.ssrc);
   }
   if (packet.ssrc == main_) note_main_heard(now);
-  const CodecWitness& witness = source.witness;
-  return {{packet.ssrc, packet.payload_type, witness.codec(), witness.profile_and_level()},
+  const CodecDetector& detector = source.detector;
+  return {{packet.ssrc, packet.payload_type, detector.codec(), detector.profile_and_level()},
           packet.ssrc == main_,
           keyframe,
           awaits_slice,
-          witness.undecided(),
-          witness.frame_ended(),
-          witness.markers_end_frames(),
-          witness.refreshes_gradually()};
+          detector.undecided(),
+          detector.frame_ended(),
+          detector.markers_end_frames(),
+          detector.refreshes_gradually()};
 }
 
 void Inspector::make_main(uint32_t ssrc) {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "core/boundary/media_packet.h"
-#include "rtp/codec_witness.h"
+#include "rtp/codec_detector.h"
 
 namespace lanternhall::rtp {
 
@@ -55,7 +55,7 @@ class Inspector {
   struct Source {
     uint32_t ssrc = 0;
     uint8_t payload_type = 0;
-    CodecWitness witness;
+    CodecDetector detector;
     std::optional<uint32_t> keyframe_timestamp;
     Time parameters_came = kLongAgo;  // and no slice since
     Time began;

@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "rtp/codec_witness.h"
+#include "rtp/codec_detector.h"
 #include "rtp/packet.h"
 
 struct OpusDecoder;

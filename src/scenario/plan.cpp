@@ -26,13 +26,13 @@ std::optional<size_t> draw_weighted(const std::vector<Item>& items, Random& rand
   return drawn;
 }
 
-// Up to `count` of the seats, in order.
-std::vector<Seat> draw_some(std::vector<Seat> seats, size_t count, Random random) {
-  while (seats.size() > count) seats.erase(seats.begin() + random.below(seats.size()));
-  return seats;
+// Up to `count` of the nodes, in order.
+std::vector<NodeId> draw_some(std::vector<NodeId> nodes, size_t count, Random random) {
+  while (nodes.size() > count) nodes.erase(nodes.begin() + random.below(nodes.size()));
+  return nodes;
 }
 
-std::string name_of(Seat seat) { return fmt::format("p{}", seat); }
+std::string name_of(NodeId node) { return fmt::format("p{}", node); }
 
 }  // namespace
 
@@ -59,46 +59,46 @@ CallPlan::CallPlan(const Scenario& scenario, CallId id)
   const double begins_s = scenario.calls_begin_over_s * random(Purpose::kCall, 1).unit();
   for (Time& arrival : arrivals_) arrival += from_seconds(begins_s);
 
-  std::vector<Seat> everyone(founders());
+  std::vector<NodeId> everyone(founders());
   std::iota(everyone.begin(), everyone.end(), 0);
-  std::erase_if(everyone, [this](Seat seat) { return data_use(seat) != DataUse::kNormal; });
+  std::erase_if(everyone, [this](NodeId node) { return data_use(node) != DataUse::kNormal; });
   cameras_ = draw_some(everyone, group().cameras.draw_whole(draws), random(Purpose::kCameras));
 }
 
-bool CallPlan::has_camera(Seat seat) const {
-  if (seat < founders()) return std::ranges::binary_search(cameras_, seat);
-  return seat != kNoSeat && group().newcomers_have_cameras && data_use(seat) == DataUse::kNormal &&
-         random(Purpose::kCameras, seat, 3).below(founders()) < cameras_.size();
+bool CallPlan::has_camera(NodeId node) const {
+  if (node < founders()) return std::ranges::binary_search(cameras_, node);
+  return node != kNoNode && group().newcomers_have_cameras && data_use(node) == DataUse::kNormal &&
+         random(Purpose::kCameras, node, 3).below(founders()) < cameras_.size();
 }
 
-std::vector<Seat> CallPlan::pins_of(Seat seat) const {
-  std::vector<Seat> others = cameras_;
-  std::erase(others, seat);
-  return draw_some(others, group().pins, random(Purpose::kCameras, seat, 2));
+std::vector<NodeId> CallPlan::pins_of(NodeId node) const {
+  std::vector<NodeId> others = cameras_;
+  std::erase(others, node);
+  return draw_some(others, group().pins, random(Purpose::kCameras, node, 2));
 }
 
-DataUse CallPlan::data_use(Seat seat) const {
+DataUse CallPlan::data_use(NodeId node) const {
   const double saving = group().savers + group().listeners;
-  if (saving == 0 || draw_member(seat).client != Client::kPhone) return DataUse::kNormal;
-  const double draw = random(Purpose::kDataUse, seat).unit();
+  if (saving == 0 || draw_member(node).client != Client::kPhone) return DataUse::kNormal;
+  const double draw = random(Purpose::kDataUse, node).unit();
   if (draw >= saving) return DataUse::kNormal;
   return draw < group().savers ? DataUse::kSaver : DataUse::kSoundOnly;
 }
 
-Watching CallPlan::watching(Seat seat) const {
-  Watching watching{.tiles = group().tiles, .data = data_use(seat)};
-  for (const Seat pin : pins_of(seat)) watching.pins.push_back(name_of(pin));
+Watching CallPlan::watching(NodeId node) const {
+  Watching watching{.tiles = group().tiles, .data = data_use(node)};
+  for (const NodeId pin : pins_of(node)) watching.pins.push_back(name_of(pin));
   return watching;
 }
 
-check::MemberTruth CallPlan::truth(Seat seat, const MemberPlan& member,
+check::MemberTruth CallPlan::truth(NodeId node, const MemberPlan& member,
                                    const check::Access& access) const {
   return {.name = member.name,
           .access = access,
-          .camera = has_camera(seat),
-          .pins = pins_of(seat),
+          .camera = has_camera(node),
+          .pins = pins_of(node),
           .max_children = member.max_children,
-          .data_use = data_use(seat),
+          .data_use = data_use(node),
           .is_service = member.is_service || member.relay_only};
 }
 
@@ -118,18 +118,18 @@ check::CallTruth CallPlan::truth() const {
       .measured_until = scenario_.end()};
 }
 
-MemberPlan CallPlan::draw_member(Seat seat) const {
-  Random draws = random(Purpose::kMember, seat, 1);
+MemberPlan CallPlan::draw_member(NodeId node) const {
+  Random draws = random(Purpose::kMember, node, 1);
   const std::vector<size_t>& listed = group().links;
   const auto allowed = [&](size_t link) {
     return listed.empty() || std::ranges::find(listed, link) != listed.end();
   };
-  return draw_member(seat, draw_weighted(scenario_.links, draws, allowed).value_or(0));
+  return draw_member(node, draw_weighted(scenario_.links, draws, allowed).value_or(0));
 }
 
-MemberPlan CallPlan::draw_member(Seat seat, size_t link) const {
-  Random draws = random(Purpose::kMember, seat);
-  MemberPlan member{.name = name_of(seat), .region = home_, .link = link};
+MemberPlan CallPlan::draw_member(NodeId node, size_t link) const {
+  Random draws = random(Purpose::kMember, node);
+  MemberPlan member{.name = name_of(node), .region = home_, .link = link};
   if (!draws.chance(group().home_share)) {
     const auto away = [&](size_t region) { return region != home_; };
     member.region = draw_weighted(scenario_.regions, draws, away).value_or(home_);
@@ -149,12 +149,12 @@ MemberPlan CallPlan::draw_member(Seat seat, size_t link) const {
   return member;
 }
 
-PeerConfig CallPlan::config(Seat seat, const MemberPlan& member, uint32_t run) const {
+PeerConfig CallPlan::config(NodeId node, const MemberPlan& member, uint32_t run) const {
   return {.call_secret = draw_secret(random(Purpose::kSecret)),
           .beacon = draw_secret(random(Purpose::kSecret, 1)),
-          .identity = draw_secret(random(Purpose::kIdentity, seat)),
-          .entropy = draw_secret(random(Purpose::kEntropy, seat, run)),
-          .creates_call = seat == 0 && run == 0,
+          .identity = draw_secret(random(Purpose::kIdentity, node)),
+          .entropy = draw_secret(random(Purpose::kEntropy, node, run)),
+          .creates_call = node == 0 && run == 0,
           .council = scenario_.council,
           .relay_only = member.relay_only,
           .is_service = member.is_service,
@@ -169,10 +169,10 @@ DeedId CallPlan::deed(const CipherSuite& suite, const std::optional<PublicKey>& 
   return keeper::id_of(suite, {owner.value_or(founder), suite.member_id(founder)});
 }
 
-MemberPlan Households::house(Seat seat, MemberPlan member) {
+MemberPlan Households::house(NodeId node, MemberPlan member) {
   Vacancy& vacancy = check::grown(by_link_, member.link);
   if (vacancy.rooms == 0 || (member.keeps_region && member.region != vacancy.region)) {
-    vacancy = {seat, member.region, member.household - 1};
+    vacancy = {node, member.region, member.household - 1};
     return member;
   }
   --vacancy.rooms;

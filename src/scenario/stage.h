@@ -28,41 +28,41 @@ class Stage {
  public:
   virtual ~Stage() = default;
 
-  // ---- Members' processes. Seats are added in order, each before it is first started.
-  virtual void add_member(Seat seat, const MemberPlan& member, const check::Access& access) = 0;
+  // ---- Members' processes. Nodes are added in order, each before it is first started.
+  virtual void add_member(NodeId node, const MemberPlan& member, const check::Access& access) = 0;
   // `config` lacks only its cipher suite. The disk is as the last stop() left it, which is `disk`.
-  virtual void start(Seat seat, PeerConfig config, DiskFate disk) = 0;
+  virtual void start(NodeId node, PeerConfig config, DiskFate disk) = 0;
   // Without a word. Writes that are not yet durable are lost, and then the disk meets its fate.
-  virtual void stop(Seat seat, DiskFate disk) = 0;
-  virtual void set_paused(Seat seat, bool paused) = 0;
-  virtual void leave(Seat seat) = 0;
-  virtual void give_notice(Seat seat, Notice notice) = 0;
-  virtual void submit(Seat seat, const Request& request) = 0;
-  virtual void publish(Seat seat, const MediaPacket& packet) = 0;
+  virtual void stop(NodeId node, DiskFate disk) = 0;
+  virtual void set_paused(NodeId node, bool paused) = 0;
+  virtual void leave(NodeId node) = 0;
+  virtual void give_notice(NodeId node, Notice notice) = 0;
+  virtual void submit(NodeId node, const Request& request) = 0;
+  virtual void publish(NodeId node, const MediaPacket& packet) = 0;
   // A server comes back with its memory empty. `disk` is the fate of one that goes down.
   virtual void set_server_up(size_t server, bool up, DiskFate disk) = 0;
 
   // ---- The truth, for the checker.
-  virtual void set_access(Seat seat, const check::Access& access) = 0;
-  virtual void floor_passed(uint32_t floor, Seat holder) = 0;
+  virtual void set_access(NodeId node, const check::Access& access) = 0;
+  virtual void floor_passed(uint32_t floor, NodeId holder) = 0;
   // Once for each audio packet and each video frame, local or not, before publish().
   virtual void captured(const check::Stamp& stamp) = 0;
-  virtual void struck(Occasion occasion, Seat victim, check::Blow blow) = 0;
-  virtual void bulk_measured(Occasion /*occasion*/, Seat /*victim*/, const BulkUse& /*use*/) {}
+  virtual void struck(Occasion occasion, NodeId victim, check::Blow blow) = 0;
+  virtual void bulk_measured(Occasion /*occasion*/, NodeId /*victim*/, const BulkUse& /*use*/) {}
   // A line for people who follow the call.
   virtual void narrate(std::string_view /*line*/) {}
 
   // ---- The call as it stands, for choosing victims.
-  virtual Seat host() const = 0;
+  virtual NodeId host() const = 0;
   virtual bool has_able_host() const = 0;  // one that can acknowledge
-  virtual Seat root() const = 0;
-  virtual Seat parent_of(Seat seat) const = 0;
-  virtual bool has_children(Seat seat) const = 0;
-  virtual bool is_voter(Seat seat) const = 0;
-  virtual bool is_apart(Seat seat) const = 0;
-  virtual Seat seat_of(MemberId member) const = 0;
-  // False for a seat that another machine plays: no media is made for it here.
-  virtual bool is_local(Seat /*seat*/) const { return true; }
+  virtual NodeId root() const = 0;
+  virtual NodeId parent_of(NodeId node) const = 0;
+  virtual bool has_children(NodeId node) const = 0;
+  virtual bool is_voter(NodeId node) const = 0;
+  virtual bool is_apart(NodeId node) const = 0;
+  virtual NodeId node_of(MemberId member) const = 0;
+  // False for a node that another machine plays: no media is made for it here.
+  virtual bool is_local(NodeId /*node*/) const { return true; }
 };
 
 }  // namespace lanternhall::scenario

@@ -49,18 +49,21 @@ CallSession::CallSession(Membership membership, Platform& platform, Listener& li
       given_rendezvous_(std::move(membership.given_rendezvous)),
       is_creator_(membership.config.creates_call && !membership.stored.holds_log()),
       warnings_(std::move(membership.warnings)),
-      saver_(platform, std::move(membership.profile), [this](auto text) { warn(text); }),
+      saver_(platform, std::move(membership.profile),
+             [this](auto text) {
+               warn({Cause::kDiskFails, std::string(text)});
+             }),
       outgoing_(
           rtp::WallTime(membership.config.wall_clock - now.time_since_epoch()),
           [this](const MediaPacket& packet) { peer_.publish(now_, packet); },
-          [this](auto text) { warn(text); }),
+          [this](auto text) { warn(std::string(text)); }),
       incoming_(peer_, listener),
       peer_(std::move(membership.config), membership.stored, *this, now, platform.make_carrier()) {
   if (!failure().empty()) return;
   const auto [microphone, camera] = saver_.profile().switches;
   if (!microphone || !camera) peer_.set_devices(now, {microphone, camera});
-  if (!microphone) warn("your microphone is still switched off");
-  if (!camera) warn("your camera is still switched off");
+  if (!microphone) warn({Cause::kStillSwitchedOff, "your microphone is still switched off"});
+  if (!camera) warn({Cause::kStillSwitchedOff, "your camera is still switched off"});
   if (membership.stored.holds_log()) platform_.note_call(saver_.profile());
 }
 
@@ -112,7 +115,7 @@ bool CallSession::has_news() const {
 
 void CallSession::flush(Time now) {
   advance(now);
-  for (const std::string& text : std::exchange(warnings_, {})) listener_.on_warning(text);
+  for (const Reason& what : std::exchange(warnings_, {})) listener_.on_warning(what);
   for (; !events_.empty(); events_.pop_front()) announce(events_.front());
   if (std::exchange(confirmed_, false)) store_confirmed();
   incoming_.release_named(now_);
@@ -278,11 +281,7 @@ Invite CallSession::invite() const {
 }
 
 std::string CallSession::moderator_link() const {
-  const bool moderates =
-      (is_creator_ && !entered_) ||
-      std::ranges::any_of(peer_.stats().members, [this](const MemberSummary& member) {
-        return member.id == peer_.id() && member.moderator && !member.stand_in && !member.by_grant;
-      });
+  const bool moderates = (is_creator_ && !entered_) || peer_.is_appointed();
   return moderates ? moderators_fragment(invite(), identity_) : "";
 }
 
@@ -344,7 +343,8 @@ std::optional<MicrophoneMuted> CallSession::whole_mute_in(const Event& event) co
 bool CallSession::obey(const MicrophoneMuted& mute) {
   if (mute.is_by_absence()) {
     if (devices().microphone || devices().camera || devices().screen)
-      warn("you were away from the meeting, so your microphone, camera and screen are off");
+      warn(
+          plainly("you were away from the meeting, so your microphone, camera and screen are off"));
     set_devices(now_, {false, false, false});
     return true;
   }
@@ -400,7 +400,7 @@ void CallSession::end(const Event& last) {
   const auto* change = std::get_if<StateChanged>(&last);
   profile.kicked = change != nullptr && change->state == PeerState::kKicked;
   const auto* refusal = std::get_if<JoinRefused>(&last);
-  profile.forked = refusal != nullptr && refusal->has_forked;
+  profile.forked = refusal != nullptr && refusal->cause == Cause::kForked;
   // Members who are away know only their own invites' servers, so one that answers is kept.
   const auto is_former = [this](const HostPort& server) {
     return std::ranges::count(given_rendezvous_, server) == 0 && platform_.is_gone(server);

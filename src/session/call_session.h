@@ -27,7 +27,7 @@ class CallSession final : private Driver {
     // As Driver::taken_through(), and called from inside the peer.
     virtual uint64_t taken_through() const = 0;
     // Trouble that the user should hear of, though the call goes on.
-    virtual void on_warning(const std::string& text) = 0;
+    virtual void on_warning(const Reason& what) = 0;
     virtual void on_ready_to_sleep() {}
     // In its place, from network_changed() if that comes first.
     virtual void on_staying_awake() {}
@@ -56,7 +56,7 @@ class CallSession final : private Driver {
   void flush(Time now);
   // For the platform's news of the network, which needs nothing more of the session.
   Peer& peer(Time now);
-  void warn(std::string_view text) override { warnings_.emplace_back(text); }
+  void warn(const Reason& what) override { warnings_.push_back(what); }
   // Until when storage may be waited for, by a platform that begins to close now.
   Time close_by(Time now) const;
 
@@ -174,7 +174,7 @@ class CallSession final : private Driver {
   bool switched_on_since_foretold_ = false;  // the latest mute of this member
   bool switched_on_before_entry_ = false;
   std::deque<Event> events_;
-  std::vector<std::string> warnings_;
+  std::vector<Reason> warnings_;
 
   Watching watching_;
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/boundary/config.h"
+#include "core/boundary/reason.h"
 #include "core/boundary/storage.h"
 #include "session/stored_profile.h"
 
@@ -35,7 +36,7 @@ struct Membership {
   PeerConfig config;
   // The servers that the user named. The invite may also name those that were stored.
   std::vector<HostPort> given_rendezvous;
-  std::vector<std::string> warnings;  // for the session to pass on
+  std::vector<Reason> warnings;  // for the session to pass on
   bool has_forked = false;  // so it starts over, and the platform first sets the stored log aside
 };
 

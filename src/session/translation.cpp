@@ -18,6 +18,7 @@ static_assert(mirrors(Action::kSetCouncil, RequestKind::kSetCouncil));
 static_assert(mirrors(Action::kTurnAway, RequestKind::kTurnAway));
 static_assert(mirrors(Action::kCloseVote, RequestKind::kCloseVote));
 static_assert(mirrors(CallState::kWaiting, PeerState::kWaiting));
+static_assert(mirrors(CallCause::kStillSwitchedOff, Cause::kStillSwitchedOff));
 static_assert(mirrors(Door::kLocked, DoorState::kLocked));
 static_assert(mirrors(Type::kChat, EventKind::kChat));
 
@@ -86,7 +87,8 @@ struct Translator {
             .target = event.needs_reopening ? "reopen" : "",
             .text = event.why,
             .state = static_cast<CallState>(event.state),
-            .names = event.reopening_waits_for};
+            .names = event.reopening_waits_for,
+            .cause = static_cast<CallCause>(event.cause)};
   }
   CallEvent operator()(const HostChanged& event) const { return {Type::kHost, event.name}; }
   CallEvent operator()(const RootChanged& event) const {
@@ -140,10 +142,11 @@ struct Translator {
   CallEvent operator()(const Refused& event) const {
     return {.type = event.may_have_applied ? Type::kUnknown : Type::kRefused,
             .text = event.why,
-            .request = event.request};
+            .request = event.request,
+            .cause = static_cast<CallCause>(event.cause)};
   }
   CallEvent operator()(const JoinRefused& event) const {
-    return {.type = Type::kEnded, .text = event.why};
+    return event_for(Type::kEnded, {event.cause, event.why});
   }
   CallEvent operator()(const InviteReplaced& /*event*/) const {
     return {.type = Type::kInvite, .text = to_string(session.invite())};
@@ -312,6 +315,10 @@ std::optional<CallEvent> report_event(std::string_view speaker, const rtp::Deliv
                    .name = std::string(speaker),
                    .packet = rtp::build_sender_report(
                        {packet.ssrc, *delivery.captured, packet.timestamp}, speaker)};
+}
+
+CallEvent event_for(Type type, const Reason& why) {
+  return {.type = type, .text = why.text, .cause = static_cast<CallCause>(why.cause)};
 }
 
 }  // namespace lanternhall

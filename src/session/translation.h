@@ -29,5 +29,7 @@ Watching watching_for(const WatchOptions& options);
 CallEvent packet_event(std::string_view speaker, const MediaPacket& packet);
 // Only when there is news of the stream's timing.
 std::optional<CallEvent> report_event(std::string_view speaker, const rtp::Delivery& delivery);
+// A kWarning or a kEnded.
+CallEvent event_for(CallEvent::Type type, const Reason& why);
 
 }  // namespace lanternhall

@@ -23,7 +23,7 @@ SimulatedCall::SimulatedCall(const scenario::CallPlan& plan, check::Results& res
       servers_(plan, suite, [this](scenario::Station sender, const Address& to, ByteView datagram) {
         if (!gateway::is_page(to)) return world_.send(sender, to, datagram, Cargo::kControl);
         const Party page = Party::at(to);
-        world_.send(sender, page.seat, scenario::Way::kConnection,
+        world_.send(sender, page.node, scenario::Way::kConnection,
                     {.kind = Envelope::Kind::kSocket, .to = page}, datagram);
       }) {
   arm_servers();
@@ -43,11 +43,11 @@ void SimulatedCall::run_out() {
   }
 }
 
-bool SimulatedCall::is_under(Seat seat, Seat top) const {
-  for (Seat hops = 0; hops < cast().size() && seat != top && seat != kNoSeat; ++hops) {
-    seat = observer_.parent_of(seat);
+bool SimulatedCall::is_under(NodeId node, NodeId top) const {
+  for (NodeId hops = 0; hops < cast().size() && node != top && node != kNoNode; ++hops) {
+    node = observer_.parent_of(node);
   }
-  return seat == top;
+  return node == top;
 }
 
 bool SimulatedCall::step(Time limit) {
@@ -66,9 +66,9 @@ bool SimulatedCall::step(Time limit) {
     if (next_tick_.time_since_epoch() % LoadLog::kInterval == 0s) {
       loads_.sample(world_.now, cast().size());
     }
-    for (Seat seat = 0; seat < cast().size(); ++seat) {
-      const scenario::Load& load = world_.network.link(seat).load(scenario::Direction::kUp);
-      observer_.on_uplink_load(world_.now, seat, load.bytes, load.held_up);
+    for (NodeId node = 0; node < cast().size(); ++node) {
+      const scenario::Load& load = world_.network.link(node).load(scenario::Direction::kUp);
+      observer_.on_uplink_load(world_.now, node, load.bytes, load.held_up);
     }
     if (next_tick_.time_since_epoch() % 1s == 0s) {
       count_connections();
@@ -97,9 +97,9 @@ void SimulatedCall::happen(const Happening& happening) {
     case Happening::Kind::kHandling:
       return machines_[datagram->route.receiver]->receive(datagram);
     case Happening::Kind::kTimer:
-      return machines_[happening.seat]->on_timer();
+      return machines_[happening.node]->on_timer();
     case Happening::Kind::kWriteDone:
-      return machines_[happening.seat]->on_write_done();
+      return machines_[happening.node]->on_write_done();
     case Happening::Kind::kServerTimer:
       if (world_.now < servers_armed_for_) return;
       servers_armed_for_ = kNever;
@@ -130,13 +130,13 @@ void SimulatedCall::deliver(Datagram* datagram) {
 }
 
 void SimulatedCall::hand_to_member(Datagram* datagram) {
-  const Seat seat = datagram->route.receiver;
-  Device& device = world_.devices[seat];
+  const NodeId node = datagram->route.receiver;
+  Device& device = world_.devices[node];
   device.bytes += datagram->size + scenario::kIpAndUdpHeaderBytes;
   if (device.processor.backlog(world_.now) > Processor::kLongestBacklog)
     return world_.pool.release(datagram);
   const Duration wait = device.processor.take(world_.now);
-  if (wait == Duration{}) return machines_[seat]->receive(datagram);
+  if (wait == Duration{}) return machines_[node]->receive(datagram);
   world_.queue.push(world_.now + wait, {Happening::Kind::kHandling, 0, datagram});
 }
 
@@ -159,7 +159,7 @@ void SimulatedCall::serve_connection(Datagram& datagram) {
   if (envelope.kind == Envelope::Kind::kSocket)
     return serve(datagram.route, envelope.from.address(), in.rest());
   const scenario::Station server = datagram.route.receiver;
-  const Seat to = envelope.to.seat;
+  const NodeId to = envelope.to.node;
   if (envelope.kind == Envelope::Kind::kAllocate)
     return world_.send(server, to, scenario::Way::kConnection, envelope, in.rest());
   const auto served = served_at_.find({server, to});
@@ -184,11 +184,11 @@ void SimulatedCall::count_bytes() {
   const bool measured = world_.now > truth_.measured_from && world_.now <= truth_.measured_until;
   const uint64_t before = std::exchange(turn_bytes_counted_, world_.turn_bytes);
   if (measured) results_.turn_bytes += world_.turn_bytes - before;
-  for (Seat seat = 0; seat < cast().size(); ++seat) {
-    if (!machines_[seat]->is_phone()) continue;
-    Spending& use = check::grown(spending_, seat);
-    const uint64_t earlier = std::exchange(use.counted, world_.devices[seat].bytes);
-    if (!measured || machines_[seat]->page() == nullptr) continue;
+  for (NodeId node = 0; node < cast().size(); ++node) {
+    if (!machines_[node]->is_phone()) continue;
+    Spending& use = check::grown(spending_, node);
+    const uint64_t earlier = std::exchange(use.counted, world_.devices[node].bytes);
+    if (!measured || machines_[node]->page() == nullptr) continue;
     use.bytes += use.counted - earlier;
     ++use.seconds;
   }
@@ -197,75 +197,75 @@ void SimulatedCall::count_bytes() {
 void SimulatedCall::finish() {
   observer_.finish(world_.now);
   const std::vector<Spending> spending = std::exchange(spending_, {});
-  for (size_t seat = 0; seat < spending.size(); ++seat) {
-    if (spending[seat].seconds == 0) continue;
-    const uint64_t kb = spending[seat].bytes * (1h / 1s) / spending[seat].seconds / 1000;
+  for (size_t node = 0; node < spending.size(); ++node) {
+    if (spending[node].seconds == 0) continue;
+    const uint64_t kb = spending[node].bytes * (1h / 1s) / spending[node].seconds / 1000;
     results_.phone_kb_per_hour.add(kb);
-    if (plan_.data_use(seat) == DataUse::kSaver) results_.saver_kb_per_hour.add(kb);
-    if (plan_.data_use(seat) == DataUse::kSoundOnly) results_.listener_kb_per_hour.add(kb);
+    if (plan_.data_use(node) == DataUse::kSaver) results_.saver_kb_per_hour.add(kb);
+    if (plan_.data_use(node) == DataUse::kSoundOnly) results_.listener_kb_per_hour.add(kb);
   }
 }
 
-void SimulatedCall::add_member(Seat seat, const scenario::MemberPlan& member,
+void SimulatedCall::add_member(NodeId node, const scenario::MemberPlan& member,
                                const check::Access& access) {
-  observer_.add_member(seat, plan_.truth(seat, member, access));
+  observer_.add_member(node, plan_.truth(node, member, access));
   world_.devices.push_back(
       {Processor(member.client, plan_.group().stolen,
-                 plan_.random(scenario::Purpose::kProcessor, seat), world_.now)});
+                 plan_.random(scenario::Purpose::kProcessor, node), world_.now)});
   Machine::Listener& listener = *this;
-  machines_.push_back(std::make_unique<Machine>(seat, member, plan_, world_, observer_, listener));
+  machines_.push_back(std::make_unique<Machine>(node, member, plan_, world_, observer_, listener));
 }
 
-void SimulatedCall::start(Seat seat, PeerConfig config, DiskFate disk) {
+void SimulatedCall::start(NodeId node, PeerConfig config, DiskFate disk) {
   config.suite = &suite_;
   const bool watches = !config.relay_only;
   config.owner = owner_;
   config.deed = plan_.deed(suite_, owner_);
   if (outfit_) outfit_(config);
-  observer_.started(world_.now, seat, disk);
-  machines_[seat]->start(std::move(config));
+  observer_.started(world_.now, node, disk);
+  machines_[node]->start(std::move(config));
   if (!watches) return;
-  machines_[seat]->feed([&](Peer& peer, Time local) { peer.watch(local, plan_.watching(seat)); });
+  machines_[node]->feed([&](Peer& peer, Time local) { peer.watch(local, plan_.watching(node)); });
 }
 
-void SimulatedCall::stop(Seat seat, DiskFate disk) {
-  observer_.stopped(world_.now, seat);
-  machines_[seat]->stop(disk);
+void SimulatedCall::stop(NodeId node, DiskFate disk) {
+  observer_.stopped(world_.now, node);
+  machines_[node]->stop(disk);
 }
 
-void SimulatedCall::set_paused(Seat seat, bool paused) {
-  observer_.set_paused(world_.now, seat, paused);
-  machines_[seat]->set_paused(paused);
+void SimulatedCall::set_paused(NodeId node, bool paused) {
+  observer_.set_paused(world_.now, node, paused);
+  machines_[node]->set_paused(paused);
 }
 
-void SimulatedCall::leave(Seat seat) {
-  observer_.leaving(world_.now, seat);
-  machines_[seat]->feed([](Peer& peer, Time local) { peer.leave(local); });
+void SimulatedCall::leave(NodeId node) {
+  observer_.leaving(world_.now, node);
+  machines_[node]->feed([](Peer& peer, Time local) { peer.leave(local); });
 }
 
-void SimulatedCall::give_notice(Seat seat, scenario::Notice notice) {
-  machines_[seat]->feed([&](Peer& peer, Time local) {
+void SimulatedCall::give_notice(NodeId node, scenario::Notice notice) {
+  machines_[node]->feed([&](Peer& peer, Time local) {
     if (notice == scenario::Notice::kAboutToSleep) return peer.prepare_to_sleep(local);
-    peer.set_local_addresses({world_.network.socket_address(seat)});
+    peer.set_local_addresses({world_.network.socket_address(node)});
     peer.network_changed(local);
   });
 }
 
-void SimulatedCall::submit(Seat seat, const Request& request) {
-  if (world_.tap) world_.tap->on_request(world_.now, seat, request);
-  observer_.requested(world_.now, seat, request);
-  machines_[seat]->feed([&](Peer& peer, Time local) { peer.submit(local, request); });
+void SimulatedCall::submit(NodeId node, const Request& request) {
+  if (world_.tap) world_.tap->on_request(world_.now, node, request);
+  observer_.requested(world_.now, node, request);
+  machines_[node]->feed([&](Peer& peer, Time local) { peer.submit(local, request); });
 }
 
-void SimulatedCall::publish(Seat seat, const MediaPacket& packet) {
-  machines_[seat]->feed([&](Peer& peer, Time local) { peer.publish(local, packet); });
+void SimulatedCall::publish(NodeId node, const MediaPacket& packet) {
+  machines_[node]->feed([&](Peer& peer, Time local) { peer.publish(local, packet); });
 }
 
-void SimulatedCall::set_access(Seat seat, const check::Access& access) {
-  observer_.set_access(world_.now, seat, access);
+void SimulatedCall::set_access(NodeId node, const check::Access& access) {
+  observer_.set_access(world_.now, node, access);
 }
 
-void SimulatedCall::floor_passed(uint32_t floor, Seat holder) {
+void SimulatedCall::floor_passed(uint32_t floor, NodeId holder) {
   observer_.floor_passed(world_.now, floor, holder);
 }
 
@@ -293,11 +293,11 @@ void SimulatedCall::captured(const check::Stamp& stamp) {
   observer_.published(world_.now, stamp);
 }
 
-void SimulatedCall::struck(scenario::Occasion occasion, Seat victim, check::Blow blow) {
+void SimulatedCall::struck(scenario::Occasion occasion, NodeId victim, check::Blow blow) {
   observer_.struck(world_.now, occasion.incident, victim, blow, occasion.round);
 }
 
-void SimulatedCall::bulk_measured(scenario::Occasion occasion, Seat /*victim*/,
+void SimulatedCall::bulk_measured(scenario::Occasion occasion, NodeId /*victim*/,
                                   const scenario::BulkUse& use) {
   use.add_to(check::grown(results_.events, occasion.incident));
 }
@@ -306,18 +306,18 @@ void SimulatedCall::narrate(std::string_view line) {
   if (world_.tap) world_.tap->on_note(world_.now, line);
 }
 
-void SimulatedCall::on_trace(Seat seat, const Trace& step) {
-  director_.on_trace(world_.now, seat, step);
+void SimulatedCall::on_trace(NodeId node, const Trace& step) {
+  director_.on_trace(world_.now, node, step);
 }
 
-void SimulatedCall::on_event(Seat seat, const Event& event) {
-  director_.on_event(world_.now, seat, event);
-  if (listener_) listener_(seat, event);
+void SimulatedCall::on_event(NodeId node, const Event& event) {
+  director_.on_event(world_.now, node, event);
+  if (listener_) listener_(node, event);
 }
 
-void SimulatedCall::on_spin(Seat seat) {
+void SimulatedCall::on_spin(NodeId node) {
   faults_.push_back(
-      fmt::format("busy loop: the deadline of {} stays in the past", cast().name(seat)));
+      fmt::format("busy loop: the deadline of {} stays in the past", cast().name(node)));
   narrate(faults_.back());
 }
 

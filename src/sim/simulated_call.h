@@ -24,7 +24,9 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   // Has the last word on each run's configuration.
   void set_outfitter(std::function<void(PeerConfig&)> outfit) { outfit_ = std::move(outfit); }
   // For whoever plays the call by hand. It must not call into a peer.
-  void listen(std::function<void(Seat, const Event&)> listener) { listener_ = std::move(listener); }
+  void listen(std::function<void(NodeId, const Event&)> listener) {
+    listener_ = std::move(listener);
+  }
 
   // Runs the next thing that is due before `limit`, or else moves the time there and returns false.
   bool step(Time limit);
@@ -42,8 +44,8 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   const scenario::Cast& cast() const { return director_.cast(); }
   const check::CallObserver& observer() const { return observer_; }
   check::CallObserver& observer() { return observer_; }
-  const Machine& machine(Seat seat) const { return *machines_[seat]; }
-  Machine& machine(Seat seat) { return *machines_[seat]; }
+  const Machine& machine(NodeId node) const { return *machines_[node]; }
+  Machine& machine(NodeId node) { return *machines_[node]; }
   scenario::Servers& servers() { return servers_; }
   void pause_servers(Duration length) { servers_wake_ = world_.now + length; }
   uint64_t datagrams_sent() const { return world_.datagrams_sent; }
@@ -53,40 +55,40 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   // At the first violation of each kind.
   const std::map<check::Violation, Strain>& strains() const { return strains_; }
 
-  // Whether active parents lead from `seat` to `top`, or the two are one.
-  bool is_under(Seat seat, Seat top) const;
-  Seat seat_of(MemberId member) const override { return observer_.seat_of(member); }
+  // Whether active parents lead from `node` to `top`, or the two are one.
+  bool is_under(NodeId node, NodeId top) const;
+  NodeId node_of(MemberId member) const override { return observer_.node_of(member); }
   void set_server_up(size_t server, bool up, scenario::DiskFate disk) override;
   void set_rendezvous_up(bool up);
-  void set_paused(Seat seat, bool paused) override;
+  void set_paused(NodeId node, bool paused) override;
 
  private:
-  void add_member(Seat seat, const scenario::MemberPlan& member,
+  void add_member(NodeId node, const scenario::MemberPlan& member,
                   const check::Access& access) override;
-  void start(Seat seat, PeerConfig config, scenario::DiskFate disk) override;
-  void stop(Seat seat, scenario::DiskFate disk) override;
-  void leave(Seat seat) override;
-  void give_notice(Seat seat, scenario::Notice notice) override;
-  void submit(Seat seat, const Request& request) override;
-  void publish(Seat seat, const MediaPacket& packet) override;
-  void set_access(Seat seat, const check::Access& access) override;
-  void floor_passed(uint32_t floor, Seat holder) override;
+  void start(NodeId node, PeerConfig config, scenario::DiskFate disk) override;
+  void stop(NodeId node, scenario::DiskFate disk) override;
+  void leave(NodeId node) override;
+  void give_notice(NodeId node, scenario::Notice notice) override;
+  void submit(NodeId node, const Request& request) override;
+  void publish(NodeId node, const MediaPacket& packet) override;
+  void set_access(NodeId node, const check::Access& access) override;
+  void floor_passed(uint32_t floor, NodeId holder) override;
   void captured(const check::Stamp& stamp) override;
-  void struck(scenario::Occasion occasion, Seat victim, check::Blow blow) override;
-  void bulk_measured(scenario::Occasion occasion, Seat victim,
+  void struck(scenario::Occasion occasion, NodeId victim, check::Blow blow) override;
+  void bulk_measured(scenario::Occasion occasion, NodeId victim,
                      const scenario::BulkUse& use) override;
   void narrate(std::string_view line) override;
-  Seat host() const override { return observer_.host(); }
+  NodeId host() const override { return observer_.host(); }
   bool has_able_host() const override { return observer_.can_acknowledge(host()); }
-  Seat root() const override { return observer_.root(); }
-  Seat parent_of(Seat seat) const override { return observer_.parent_of(seat); }
-  bool has_children(Seat seat) const override { return observer_.has_children(seat); }
-  bool is_apart(Seat seat) const override { return observer_.is_apart(seat); }
-  bool is_voter(Seat seat) const override { return observer_.is_voter(seat); }
+  NodeId root() const override { return observer_.root(); }
+  NodeId parent_of(NodeId node) const override { return observer_.parent_of(node); }
+  bool has_children(NodeId node) const override { return observer_.has_children(node); }
+  bool is_apart(NodeId node) const override { return observer_.is_apart(node); }
+  bool is_voter(NodeId node) const override { return observer_.is_voter(node); }
 
-  void on_trace(Seat seat, const Trace& step) override;
-  void on_event(Seat seat, const Event& event) override;
-  void on_spin(Seat seat) override;
+  void on_trace(NodeId node, const Trace& step) override;
+  void on_event(NodeId node, const Event& event) override;
+  void on_spin(NodeId node) override;
 
   void happen(const Happening& happening);
   void deliver(Datagram* datagram);
@@ -117,12 +119,12 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
     uint64_t bytes = 0;    // in those of the measured seconds in which the phone ran
     uint64_t seconds = 0;
   };
-  std::vector<Spending> spending_;  // by seat
+  std::vector<Spending> spending_;  // by node
   uint64_t turn_bytes_counted_ = 0;
-  std::map<std::pair<scenario::Station, Seat>, Time> served_at_;  // by UDP
+  std::map<std::pair<scenario::Station, NodeId>, Time> served_at_;  // by UDP
   std::array<uint64_t, check::kViolationNames.size()> narrated_{};
   std::vector<std::string> faults_;
-  std::function<void(Seat, const Event&)> listener_;
+  std::function<void(NodeId, const Event&)> listener_;
   std::optional<PublicKey> owner_ = scenario::kAbsentOwner;
   std::function<void(PeerConfig&)> outfit_;
 };

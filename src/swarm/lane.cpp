@@ -125,7 +125,7 @@ void Lane::probe(size_t server) {
       {.arrival_us = Envelope::stamp(now_),
        .from_ip = facilities_.machine.index,
        .from_port = facilities_.thread,
-       .sender = kNoSeat,
+       .sender = kNoNode,
        .receiver = static_cast<scenario::Station>(scenario::kFirstRendezvous + server),
        .machine = static_cast<uint16_t>(facilities_.machine.index),
        .thread = facilities_.thread,
@@ -195,7 +195,7 @@ void Lane::on_datagram(const Address& from, ByteView bytes) {
 
 void Lane::route(const Envelope& envelope, ByteView datagram) {
   const Machine& machine = facilities_.machine;
-  if (scenario::is_rendezvous(envelope.sender) && envelope.sender != kNoSeat) [[unlikely]] {
+  if (scenario::is_rendezvous(envelope.sender) && envelope.sender != kNoNode) [[unlikely]] {
     const size_t server = envelope.sender - scenario::kFirstRendezvous;
     if (server >= machine.servers.size() || envelope.machine >= machine.players ||
         envelope.thread >= machine.threads)
@@ -207,7 +207,7 @@ void Lane::route(const Envelope& envelope, ByteView datagram) {
              server < machine.servers.size()) {
     return facilities_.trunks[server].add(envelope, datagram);
   }
-  if (envelope.sender == kNoSeat) return;
+  if (envelope.sender == kNoNode) return;
   if (HostedCall* call = call_marked(envelope.mark)) call->on_datagram(envelope, datagram);
 }
 

@@ -24,9 +24,10 @@ constexpr std::string_view kForeign =
 
 class Exchange : public std::enable_shared_from_this<Exchange> {
  public:
-  Exchange(Gateway& gateway, Worker& worker, Stream stream, const Address& peer, Entrance entrance)
+  Exchange(Gateway& gateway, WorkerPool& for_pages, Stream stream, const Address& peer,
+           Entrance entrance)
       : gateway_(gateway),
-        worker_(worker),
+        for_pages_(for_pages),
         stream_(std::move(stream)),
         peer_(peer),
         entrance_(entrance) {}
@@ -112,7 +113,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     const auto client = may_be_proxy() ? forwarded_for(request) : std::nullopt;
     if (client) places_[1] = gateway_.quota.take_for(*client);
     if (!places_[1]) return refuse_as_full();
-    gateway_.pages.accept(worker_, std::move(stream_), request, client.value_or(peer_),
+    gateway_.pages.accept(for_pages_.next(), std::move(stream_), request, client.value_or(peer_),
                           std::move(places_));
   }
 
@@ -142,7 +143,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   Gateway& gateway_;
-  Worker& worker_;
+  WorkerPool& for_pages_;
   Stream stream_;
   Alarm deadline_{stream_.get_executor()};
   Address peer_;
@@ -157,9 +158,9 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
 }  // namespace
 
-void serve(Gateway& gateway, Worker& worker, Stream stream, const Address& peer,
+void serve(Gateway& gateway, WorkerPool& for_pages, Stream stream, const Address& peer,
            Entrance entrance) {
-  std::make_shared<Exchange>(gateway, worker, std::move(stream), peer, entrance)->start();
+  std::make_shared<Exchange>(gateway, for_pages, std::move(stream), peer, entrance)->start();
 }
 
 }  // namespace lanternhall::web

@@ -25,10 +25,12 @@ struct Gateway {
   std::atomic<uint64_t> requests = 0;
   std::atomic<uint64_t> refused_full = 0;
   std::atomic<uint64_t> refused_origin = 0;
+  std::atomic<uint64_t> shed = 0;
 };
 
-// Answers one connection's HTTP requests, until it ends or becomes a WebSocket. Call it on the
-// stream's worker.
-void serve(Gateway& gateway, Worker& worker, Stream stream, const Address& peer, Entrance entrance);
+// Answers one connection's HTTP requests, until it ends or becomes a WebSocket, which goes to one
+// of `for_pages`. Call it on the stream's worker.
+void serve(Gateway& gateway, WorkerPool& for_pages, Stream stream, const Address& peer,
+           Entrance entrance);
 
 }  // namespace lanternhall::web

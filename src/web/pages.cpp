@@ -254,8 +254,12 @@ class Pages::Connection : public std::enable_shared_from_this<Connection> {
 
 void Pages::accept(Worker& worker, Stream stream, const Request& upgrade, const Address& source,
                    std::array<Quota::Place, 2> places) {
-  std::make_shared<Connection>(*this, worker, std::move(stream), source, std::move(places))
-      ->accept(upgrade);
+  stream.move_to(worker.context());
+  worker.offer([this, &worker, moved = std::move(stream), request = Request(upgrade), source,
+                held = std::move(places)]() mutable {
+    std::make_shared<Connection>(*this, worker, std::move(moved), source, std::move(held))
+        ->accept(request);
+  });
 }
 
 void Pages::send(const Address& page, ByteView datagram) {

@@ -42,7 +42,7 @@ class Pages {
         on_datagram_(std::move(on_datagram)),
         send_udp_(std::move(send_udp)) {}
 
-  // On the stream's worker. The places are held until the connection ends.
+  // Moves the stream to that worker. The places are held until the connection ends.
   void accept(Worker& worker, Stream stream, const Request& upgrade, const Address& source,
               std::array<Quota::Place, 2> places);
   void send(const Address& page, ByteView datagram);

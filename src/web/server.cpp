@@ -21,6 +21,9 @@ constexpr size_t kSpareDescriptors = 256;
 constexpr size_t kBytesOfAConnection = 32 * 1024;
 constexpr size_t kAcceptedInATurn = 32;
 constexpr Duration kLongestQueueing = 2s;
+// On a full core, such a thread gets a tenth of the time that another gets. With less, any busy
+// program on the machine would keep all newcomers out.
+constexpr int kNicenessForNewcomers = 10;
 constexpr Duration kAcceptAgainAfter = 100ms;
 constexpr Duration kReadFilesEvery = 2s;
 
@@ -39,11 +42,11 @@ std::string cannot_serve(const std::string& protocol, const Address& local) {
 
 // A page gives up after 8 s. If a long queue were served in full, every page would reach its end
 // just in time to cost a handshake, and then come again.
-bool has_waited_too_long(const Descriptor& connection) {
+bool is_not_worth_a_handshake(const Descriptor& connection) {
   tcp_info info{};
   socklen_t length = sizeof info;
   return getsockopt(connection.get(), IPPROTO_TCP, TCP_INFO, &info, &length) == 0 &&
-         info.tcpi_last_data_recv * 1ms > kLongestQueueing;
+         (info.tcpi_last_data_recv * 1ms > kLongestQueueing || info.tcpi_state != TCP_ESTABLISHED);
 }
 
 // One worker's watch on a listening socket.
@@ -112,7 +115,8 @@ class Server::Parts {
                 Quota(std::min(options.max_connections, room_for_connections()),
                       options.max_connections_per_address),
                 Pages(options.greeting, std::move(on_datagram), std::move(send_udp))},
-        workers_(options.threads) {
+        for_pages_(options.threads),
+        for_newcomers_(options.threads) {
     const Entrance plain = ports.https ? Entrance::kBesideHttps : Entrance::kPlain;
     address = listen(ports.http, "HTTP", plain);
     if (ports.https) {
@@ -125,12 +129,14 @@ class Server::Parts {
       accept_from(listen_at(options.socket, "cannot serve HTTP at " + options.socket.string()),
                   Entrance::kPlain);
     }
-    for (Worker& worker : workers_) worker.start();
+    for (Worker& worker : for_pages_) worker.start(0);
+    for (Worker& worker : for_newcomers_) worker.start(kNicenessForNewcomers);
   }
   Parts(const Parts&) = delete;
   // Workers post to each other, so all must stop before any is destroyed.
   ~Parts() {
-    for (Worker& worker : workers_) worker.stop();
+    for (Worker& worker : for_newcomers_) worker.stop();
+    for (Worker& worker : for_pages_) worker.stop();
   }
 
   Gateway gateway;  // outlives the connections, which the workers hold
@@ -149,7 +155,7 @@ class Server::Parts {
   }
 
   void accept_from(const Descriptor& listener, Entrance entrance) {
-    for (Worker& worker : workers_) {
+    for (Worker& worker : for_newcomers_) {
       acceptors_.emplace_back(worker, listener,
                               [this, entrance](Descriptor fd, const SocketAddress& peer) {
                                 hand_on(std::move(fd), peer, entrance);
@@ -158,10 +164,10 @@ class Server::Parts {
   }
 
   void hand_on(Descriptor accepted, const SocketAddress& peer, Entrance entrance) {
-    Worker& worker = workers_[next_worker_++ % workers_.size()];
+    Worker& worker = for_newcomers_.next();
     worker.offer([this, &worker, owned = std::move(accepted), peer, entrance]() mutable {
       const bool is_secure = entrance == Entrance::kSecure;
-      if (is_secure && has_waited_too_long(owned)) return;
+      if (is_secure && is_not_worth_a_handshake(owned)) return void(++gateway.shed);
       TlsSession tls = is_secure ? certificate_->new_session() : nullptr;
       if (is_secure && !tls) return;
       const int fd = owned.release();
@@ -170,7 +176,7 @@ class Server::Parts {
       socket.assign({peer.any.sa_family, 0}, fd, error);
       if (error) return void(close(fd));
       const bool is_local = peer.any.sa_family == AF_UNIX;
-      serve(gateway, worker, Stream(std::move(socket), std::move(tls)),
+      serve(gateway, for_pages_, Stream(std::move(socket), std::move(tls)),
             is_local ? Address::v4(INADDR_LOOPBACK, 0) : from_socket_address(peer.any), entrance);
     });
   }
@@ -186,10 +192,10 @@ class Server::Parts {
   }
 
   std::optional<Certificate> certificate_;
-  std::deque<Worker> workers_;
-  std::atomic<size_t> next_worker_ = 0;
+  WorkerPool for_pages_;
+  WorkerPool for_newcomers_;
   std::deque<Acceptor> acceptors_;
-  Alarm refresher_{workers_.front().context()};
+  Alarm refresher_{for_newcomers_.begin()->context()};
 };
 
 Server::Server(const Ports& ports, const ServerOptions& options, OnDatagram on_datagram,
@@ -217,6 +223,7 @@ ServerCounters Server::counters() const {
                        .requests = gateway.requests,
                        .refused_full = gateway.refused_full,
                        .refused_origin = gateway.refused_origin,
+                       .shed = gateway.shed,
                        .messages = pages.messages,
                        .bytes_received = pages.bytes_received,
                        .bytes_sent = pages.bytes_sent,

@@ -54,6 +54,7 @@ struct ServerCounters {
   uint64_t requests = 0;
   uint64_t refused_full = 0;
   uint64_t refused_origin = 0;
+  uint64_t shed = 0;
   uint64_t messages = 0;
   uint64_t bytes_received = 0;
   uint64_t bytes_sent = 0;
@@ -65,10 +66,11 @@ struct ServerCounters {
 
 // The gateway, which serves the page and its WebSocket. Any thread may use it.
 //
-// It has workers of its own, so that downloads and TLS handshakes hold up no datagram of the
-// keeper's. New connections go to the workers in turn. A worker accepts one only after it has
-// served the sockets that were ready, so a crowd of newcomers waits in the kernel's queue and does
-// not starve the pages that are already connected.
+// It has two sets of workers. One serves the WebSockets that are open. The other does all that
+// comes before: it accepts connections, does their TLS handshakes and serves the page's files.
+// That set runs at a lower priority, so on a full core it gets little more than the time that open
+// sockets and the keeper leave. A crowd of newcomers then waits in the kernel's queue, and those
+// who have waited too long are closed before they cost a handshake.
 class Server {
  public:
   // Both run on its threads, and give false if they drop the datagram. `source` is the page's real

@@ -18,6 +18,15 @@ Stream::Stream(Socket socket, TlsSession tls) : socket_(std::move(socket)), tls_
   SSL_set_mode(tls_.get(), SSL_MODE_RELEASE_BUFFERS | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
 }
 
+void Stream::move_to(asio::io_context& context) {
+  error_code error;
+  const int fd = socket_.release(error);
+  socket_ = Socket(context);
+  if (error) return;
+  socket_.assign({AF_UNSPEC, 0}, fd, error);
+  error ? void(::close(fd)) : void(socket_.non_blocking(true, error));
+}
+
 void Stream::limit_reading(Duration byte_cost, Duration burst) {
   byte_cost_ = byte_cost;
   burst_ = burst;

@@ -43,6 +43,8 @@ class Stream {
 
   Executor get_executor() { return socket_.get_executor(); }
   Socket& socket() { return socket_; }
+  // Its handlers run on that context from now on. No operation may be under way.
+  void move_to(asio::io_context& context);
   // From now on reading waits, once a burst is spent, so that each byte takes this long.
   void limit_reading(Duration byte_cost, Duration burst);
   // Tells the other end that nothing more will be sent.

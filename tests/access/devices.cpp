@@ -118,7 +118,7 @@ void Device::receive(const Address& from, Bytes& datagram) {
 void Device::notify(const Event& event) {
   events.push_back(event);
   if (const auto* each = std::get_if<Applied>(&event)) {
-    world_.witness(*each);
+    world_.note_applied(*each);
   } else if (const auto* acked = std::get_if<Acked>(&event)) {
     EXPECT_TRUE(answers_.emplace(acked->request, std::nullopt).second) << "answered twice";
   } else if (const auto* refused = std::get_if<Refused>(&event)) {
@@ -245,7 +245,7 @@ void World::carry(Datagram datagram) {
   if (!tap || tap(datagram)) in_flight_.emplace(now_ + one_way, std::move(datagram));
 }
 
-void World::witness(const Applied& event) {
+void World::note_applied(const Applied& event) {
   if (may_fork) return;
   const std::tuple content(event.kind, event.from, event.target, event.text);
   const auto [known, first] = log_.emplace(event.index, content);

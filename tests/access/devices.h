@@ -150,7 +150,7 @@ class World final : private RendezvousServer::Output, private keeper::Server::Ou
 
   void send(const Address& to, ByteView datagram) override;
   Address fresh_address() { return Address::v4(0x02000000 + ++addresses_, 1); }
-  void witness(const Applied& event);
+  void note_applied(const Applied& event);
 
   Time now_{1h};
   uint16_t runs_ = 0;

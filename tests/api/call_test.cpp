@@ -408,7 +408,9 @@ TEST_F(Library, AnEndForAllDoesNotLookLikeOnesOwnLeave) {
   cy->leave();
   EXPECT_EQ(await(*cy, Type::kEnded).text, "");
   ada->request(Action::kEnd);
-  EXPECT_EQ(await(*bo, Type::kEnded).text, kMeetingEnded);
+  const CallEvent last = await(*bo, Type::kEnded);
+  EXPECT_EQ(last.text, kMeetingEnded);
+  EXPECT_EQ(last.cause, CallCause::kMeetingEnded);
 }
 
 TEST_F(Library, ARotationArrivesUnderTheListenersIdAndTheSenderHasItsReport) {

@@ -1,4 +1,4 @@
-"""The load of tabs plays whole meetings through TLS, and notices a log that the servers lost."""
+"""The load of tabs plays whole meetings through TLS, and tells a lost log from a late one."""
 
 import json
 import shutil
@@ -11,9 +11,9 @@ from harness import BUILD, PROGRAM, ROOT, Loopback
 from tests.web.test_entrances import issue
 
 
-@pytest.mark.parametrize("loses_disk", [False, True])
+@pytest.mark.parametrize("fate", ["read", "lost", "unread"])
 def test_every_acknowledged_event_is_read_back_unless_it_was_lost(tmp_path: Path,
-                                                                  loses_disk: bool) -> None:
+                                                                  fate: str) -> None:
     issue(tmp_path / "pem")
     with Loopback() as network:
         ip, page = network.add_host().ip, ROOT / "meet/page"
@@ -28,21 +28,33 @@ def test_every_acknowledged_event_is_read_back_unless_it_was_lost(tmp_path: Path
             return server
 
         server = start_server()
-        load = network.spawn([BUILD / "tab_load", f"https://{ip}:8443", "--page-dir", page,
-                              "--calls", 2, "--size", 3, "--arrive-s", 1, "--seconds", 20,
-                              "--line-every-s", 0.5, "--patience-s", 15 if loses_disk else 60,
-                              "--seed", 1], stdout=subprocess.PIPE)
+        command = [BUILD / "tab_load", f"https://{ip}:8443", "--page-dir", page, "--arrive-s", 1]
+        load = network.spawn([*command, "--calls", 2, "--size", 3, "--seconds", 20, "--seed", 1,
+                              "--line-every-s", 0.5, "--patience-s", 3 if fate == "unread" else 60],
+                             stdout=subprocess.PIPE)
         assert load.stdout
         lines = []
         for text in load.stdout:
             lines.append(json.loads(text))
             # The server dies before the logs are read back. It returns only once the members have
             # gone, or they would reopen their calls with every event.
-            if loses_disk and len(lines) == 17:
+            if fate != "read" and len(lines) == 17:
                 server.kill()
                 server.wait()
+            if fate == "lost" and server.returncode and lines[-1].get("phase") == "reading":
                 shutil.rmtree(tmp_path / "state")
-            if server.returncode is not None and lines[-1].get("phase") == "reading":
                 server = start_server()
-        assert lines[16]["connected"] == 6 and lines[-1]["acknowledged"] > 6
-        assert (lines[-1]["lost"] > 0, load.wait()) == (loses_disk, int(loses_disk))
+        verdict = lines[-1]
+        assert lines[16]["connected"] == 6 and verdict["acknowledged"] > 6
+        assert (verdict["lost"] > 0, verdict["unread"] > 0) == (fate == "lost", fate == "unread")
+        assert load.wait() == int(fate != "read")
+        failures = [line for line in lines if "outcome" in line]
+        assert [each["outcome"] for each in failures] == [fate] * 2 * (fate != "read")
+        assert sum(len(each["indexes"]) for each in failures) == verdict["lost"] + verdict["unread"]
+        if fate == "unread":
+            start_server()
+            (tmp_path / "output").write_text("\n".join(map(json.dumps, lines)))
+            again = network.spawn([*command, "--seconds", 0, "--read-again", tmp_path / "output"],
+                                  stdout=subprocess.PIPE)
+            last = json.loads(again.communicate()[0].splitlines()[-1])
+            assert (last["acknowledged"], again.returncode) == (verdict["acknowledged"], 0)

@@ -7,20 +7,20 @@ using enum EventKind;
 
 class Chaired : public ScriptedCall {
  protected:
-  static constexpr Seat kStranger = kSeats;
+  static constexpr NodeId kStranger = kNodes;
 
   Chaired() {
-    for (Seat seat = 0; seat < kSeats; ++seat) {
-      everyone_applies(kJoin, seat);
-      say(seat, PeerState::kConnected);
+    for (NodeId node = 0; node < kNodes; ++node) {
+      everyone_applies(kJoin, node);
+      say(node, PeerState::kConnected);
     }
   }
-  void everyone_applies(EventKind kind, Seat from, const std::string& target = {},
+  void everyone_applies(EventKind kind, NodeId from, const std::string& target = {},
                         const std::string& text = {}) {
     everyone_says(Applied{++index, kind, name(from), target, text});
   }
   void everyone_says(const Event& event) {
-    for (Seat seat = 0; seat < kSeats; ++seat) observer.on_event(now, seat, event);
+    for (NodeId node = 0; node < kNodes; ++node) observer.on_event(now, node, event);
   }
   void stranger_comes_to_a_lobby() {
     observer.requested(now, 0, {1, RequestKind::kDoor, "lobby"});
@@ -30,9 +30,9 @@ class Chaired : public ScriptedCall {
     add_peer(kStranger);
     say(kStranger, PeerState::kWaiting);
   }
-  void raise_hand(Seat seat) {
-    observer.requested(now, seat, {1, RequestKind::kRaiseHand});
-    everyone_applies(kHandRaised, seat);
+  void raise_hand(NodeId node) {
+    observer.requested(now, node, {1, RequestKind::kRaiseHand});
+    everyone_applies(kHandRaised, node);
   }
 
   uint64_t index = 0;
@@ -84,7 +84,7 @@ TEST_F(Chaired, HandsInAnotherOrderAreCaught) {
 TEST_F(Chaired, AHandThatIsNotShownIsCaught) {
   raise_hand(3);
   play(1s);
-  EXPECT_EQ(violations(), (Counts{{"hands", kSeats}}));
+  EXPECT_EQ(violations(), (Counts{{"hands", kNodes}}));
 }
 
 }  // namespace

@@ -7,21 +7,21 @@ class TwoFloors : public ScriptedCall {
  protected:
   TwoFloors() : ScriptedCall(2) { observer.floor_passed(now, 1, 2); }
 
-  void speak_to(const std::set<Seat>& listeners, Duration length) {
+  void speak_to(const std::set<NodeId>& listeners, Duration length) {
     for (const Time end = now + length; now < end; play(100ms)) {
       Stamp stamp = audio_stamp();
       stamp.speaker = 2;
       stamp.floor = 1;
       observer.published(now, stamp);
-      for (const Seat seat : listeners) deliver(seat, stamp);
+      for (const NodeId node : listeners) deliver(node, stamp);
     }
   }
 
   // p2 roams, and nobody can learn where to.
   void lose_second_holder() {
     observer.set_rendezvous_up(now, false);
-    for (Seat seat = 0; seat < kSeats; ++seat) {
-      observer.set_access(now, seat, {.nat = Nat::kCone, .up_kbps = 10'000, .address = seat == 2});
+    for (NodeId node = 0; node < kNodes; ++node) {
+      observer.set_access(now, node, {.nat = Nat::kCone, .up_kbps = 10'000, .address = node == 2});
     }
   }
 };
@@ -74,7 +74,7 @@ TEST_F(TwoFloors, AnUnknownAddressExcusesNoFloorUnlessTheRunAllowsIt) {
 
 TEST_F(TwoFloors, AnOrderThatIsNotYetAppliedBindsOnlyWhileThereIsNoHost) {
   observer.requested(now, 1, {1, RequestKind::kMute, name(2)});
-  for (Seat seat = 0; seat < kSeats; ++seat) say(seat, PeerState::kDisconnected);
+  for (NodeId node = 0; node < kNodes; ++node) say(node, PeerState::kDisconnected);
   trace_term(0, TraceKind::kHostEnded, 1);
   speak_to({0, 1, 3}, 5s);
   begin_hosting(0, 2);

@@ -16,9 +16,9 @@ class LateAudio : public ScriptedCall {
       deliver(3, {.captured = now - age, .number = audio_number_at(now - age), .speaker = speaker});
     }
   }
-  void set_link(Seat seat, Access access) {
+  void set_link(NodeId node, Access access) {
     access.up_kbps = 10'000;
-    observer.set_access(now, seat, access);
+    observer.set_access(now, node, access);
   }
 };
 
@@ -64,17 +64,17 @@ TEST_F(LateAudio, CountsBehindSomeoneElsesQueueAndOnlySoLong) {
 }
 
 TEST_F(LateAudio, CountsWhereEveryTreeIsTooSlowButNotWhereOnlyThisOneIs) {
-  for (Seat seat = 0; seat < kSeats; ++seat) set_link(seat, {.delay = 110ms});
+  for (NodeId node = 0; node < kNodes; ++node) set_link(node, {.delay = 110ms});
   play_late(500ms, 10s);
   EXPECT_EQ(violations(), Counts{});
   EXPECT_THAT(results.excused, testing::ElementsAre(testing::Pair(testing::HasSubstr("late"), 1)));
-  for (Seat seat = 0; seat < kSeats; ++seat) set_link(seat, {.delay = seat == 1 ? 250ms : 0ms});
+  for (NodeId node = 0; node < kNodes; ++node) set_link(node, {.delay = node == 1 ? 250ms : 0ms});
   play_late(500ms, 8s);
   EXPECT_EQ(violations(), (Counts{{"orphaned", 1}}));
 }
 
 TEST_F(LateAudio, IsNotExcusedByATripToTheRootWhenTheRootSpeaks) {
-  for (Seat seat = 0; seat < kSeats; ++seat) set_link(seat, {.delay = 80ms});
+  for (NodeId node = 0; node < kNodes; ++node) set_link(node, {.delay = 80ms});
   play_late(500ms, 8s);
   EXPECT_EQ(violations(), (Counts{{"orphaned", 1}}));
 }
@@ -104,8 +104,8 @@ TEST_F(LateAudio, ThatWasAlreadyStaleAtTheRootMustBeReportedByEachListener) {
   play(2s);
   for (const Time end = now + 10s; now < end; play(kAudioInterval)) {
     const Time captured = now - 1500ms;
-    for (const Seat seat : starved) {
-      deliver(seat, {.captured = captured, .number = audio_number_at(captured), .speaker = 2});
+    for (const NodeId node : starved) {
+      deliver(node, {.captured = captured, .number = audio_number_at(captured), .speaker = 2});
     }
   }
   EXPECT_EQ(results.violations[static_cast<size_t>(Violation::kSilentFailure)].count, 4);

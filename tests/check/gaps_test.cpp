@@ -6,10 +6,10 @@ namespace {
 
 class Gaps : public ScriptedCall {
  protected:
-  void kill(Seat seat) {
-    observer.struck(now, 0, seat, Blow::kRemoves);
-    observer.stopped(now, seat);
-    starved.insert(seat);
+  void kill(NodeId node) {
+    observer.struck(now, 0, node, Blow::kRemoves);
+    observer.stopped(now, node);
+    starved.insert(node);
   }
   const EventResults& event() const { return results.events.at(0); }
   double longest_ms() const { return to_millis(event().gap_us.max); }
@@ -31,7 +31,7 @@ TEST_F(Gaps, AnUndisturbedPeerShowsOnePacketInterval) {
 }
 
 TEST_F(Gaps, NothingIsDueFromAVacantFloor) {
-  observer.floor_passed(now, 0, speaker = kNoSeat);
+  observer.floor_passed(now, 0, speaker = kNoNode);
   play(2s);
   observer.floor_passed(now, 0, speaker = 0);
   finish();
@@ -171,10 +171,10 @@ TEST_F(Gaps, APeerWithARootAndAHostButNoSpeakerInReachNeedSayNothing) {
 class Floods : public Gaps {
  protected:
   // Nobody gets the speaker's audio in time meanwhile.
-  void queue_at(Seat seat, Duration queue, Duration length) {
-    observer.set_access(now, seat, {.up_kbps = 10'000, .waits = {queue, queue}});
+  void queue_at(NodeId node, Duration queue, Duration length) {
+    observer.set_access(now, node, {.up_kbps = 10'000, .waits = {queue, queue}});
     starve({1, 2, 3, 4}, length);
-    observer.set_access(now, seat, {.up_kbps = 10'000});
+    observer.set_access(now, node, {.up_kbps = 10'000});
   }
 };
 
@@ -229,7 +229,7 @@ TEST_F(Gaps, APeerThatGetsOnlyAudioNeverRecoversItsVideo) {
 }
 
 TEST_F(Gaps, FramesAreDueWhileNobodySpeaks) {
-  speaker = kNoSeat;
+  speaker = kNoNode;
   play(2s);
   speaker = 0;
   finish();
@@ -260,7 +260,7 @@ TEST_F(Gaps, ControlTrafficIsComparedWithTheFiveSecondsBefore) {
 }
 
 TEST_F(Gaps, MovesCountContendersChangesAndFlaps) {
-  for (const Seat seat : {1, 3, 4}) observer.struck(now, 0, seat, Blow::kMoves);
+  for (const NodeId node : {1, 3, 4}) observer.struck(now, 0, node, Blow::kMoves);
   trace(1, TraceKind::kAttemptBegan, 2, 2);
   attach(3, 2, 2);
   attach(4, 2, 2);
@@ -279,12 +279,12 @@ TEST_F(Gaps, MovesCountContendersChangesAndFlaps) {
 using CutOff = ScriptedCall;
 
 TEST_F(CutOff, NotForWantOfAMajority) {
-  for (const Seat voter : {1, 2}) observer.stopped(now, voter);
+  for (const NodeId voter : {1, 2}) observer.stopped(now, voter);
   EXPECT_FALSE(observer.is_cut_off(3));
 }
 
 TEST_F(CutOff, WithNoPathToAnyFloorsHolder) {
-  for (const Seat seat : {1, 2, 3}) isolate(seat);
+  for (const NodeId node : {1, 2, 3}) isolate(node);
   EXPECT_TRUE(observer.is_cut_off(3));
   EXPECT_FALSE(observer.is_apart(3));
   EXPECT_TRUE(observer.is_apart(0));
@@ -312,7 +312,8 @@ TEST_F(CutOff, BeforeItsJoinWithoutAMajorityOfEachCouncilThatMayBeInForce) {
 }
 
 TEST_F(CutOff, BehindASymmetricNatOnlyOnceNobodyCanRelay) {
-  for (Seat seat = 0; seat < 3; ++seat) observer.set_access(now, seat, {Nat::kCone, false, 10'000});
+  for (NodeId node = 0; node < 3; ++node)
+    observer.set_access(now, node, {Nat::kCone, false, 10'000});
   observer.set_access(now, 3, {Nat::kSymmetric, false, 10'000});
   EXPECT_FALSE(observer.is_cut_off(3));
   observer.set_paused(now, 4, true);
@@ -320,7 +321,7 @@ TEST_F(CutOff, BehindASymmetricNatOnlyOnceNobodyCanRelay) {
 }
 
 TEST_F(CutOff, WhenNoTrueUplinkHasRoom) {
-  for (const Seat seat : {0, 1, 2, 4}) observer.set_access(now, seat, {.up_kbps = 40});
+  for (const NodeId node : {0, 1, 2, 4}) observer.set_access(now, node, {.up_kbps = 40});
   EXPECT_TRUE(observer.is_cut_off(3));
 }
 

@@ -9,7 +9,7 @@ class Histories : public ScriptedCall {
   Histories() {
     request_chat(3, 1, "kept");
     request_chat(4, 1, "other");
-    for (const Seat seat : {0, 1}) apply_chat(seat, 1, 3, "kept");
+    for (const NodeId node : {0, 1}) apply_chat(node, 1, 3, "kept");
     observer.on_event(now, 3, Acked{1, 1});
   }
 
@@ -20,7 +20,7 @@ class Histories : public ScriptedCall {
     follow(0);
     trace_term(0, TraceKind::kHostBegan, 1);
   }
-  void follow(Seat seat) { observer.on_event(now, seat, HistoryBegan{9}); }
+  void follow(NodeId node) { observer.on_event(now, node, HistoryBegan{9}); }
 };
 
 TEST_F(Histories, AnOldDiskMayUseATermAgainInANewOneButNoIndex) {
@@ -59,9 +59,9 @@ TEST_F(Histories, AnEventIsLostThoughAnAbsentMemberStillHoldsIt) {
 TEST_F(Histories, NobodyMayRepeatAGenerationInANewOne) {
   restart(3, Disk::kEmpty);
   restart(4, Disk::kIntact);
-  for (const Seat seat : {3, 4}) {
-    follow(seat);
-    attach(seat, 0, 1);
+  for (const NodeId node : {3, 4}) {
+    follow(node);
+    attach(node, 0, 1);
   }
   EXPECT_EQ(violations(), (Counts{{"revived", 4}}));
 }

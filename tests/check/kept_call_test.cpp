@@ -6,14 +6,14 @@ namespace {
 
 class KeptCall : public ScriptedCall {
  protected:
-  static constexpr Seat kModerator = 2;
+  static constexpr NodeId kModerator = 2;
 
   KeptCall() : ScriptedCall(1, CouncilPolicy::kServers) {
-    for (Seat seat = 0; seat < kSeats; ++seat)
-      observer.on_event(now, seat, ModeratorsChanged{{name(kModerator)}});
+    for (NodeId node = 0; node < kNodes; ++node)
+      observer.on_event(now, node, ModeratorsChanged{{name(kModerator)}});
   }
 
-  void kick_p3(Seat author, PeerState authors_state) {
+  void kick_p3(NodeId author, PeerState authors_state) {
     say(author, authors_state);
     observer.requested(now, author, {.id = 1, .kind = RequestKind::kKick, .target = name(3)});
   }
@@ -25,7 +25,7 @@ class KeptCall : public ScriptedCall {
 
 TEST_F(KeptCall, TheTargetOfAnUnsavedKickIsOwedNoMediaAndThatIsCounted) {
   kick_p3(kModerator, PeerState::kDisconnected);
-  for (const Seat seat : {3, 4}) say(seat, PeerState::kDisconnected);
+  for (const NodeId node : {3, 4}) say(node, PeerState::kDisconnected);
   starve({3}, 10s);
   EXPECT_EQ(violations(), Counts{});
   EXPECT_THAT(results.excused, testing::ElementsAre(testing::Pair(testing::HasSubstr("kick"), 1)));
@@ -52,7 +52,7 @@ TEST_F(KeptCall, ARefusedKickStopsBeingAnExcuse) {
 
 TEST_F(KeptCall, TheTargetOfAnUnsavedKickMustSayThatItHasNoHost) {
   observer.set_rendezvous_up(now, false);
-  for (const Seat seat : {0, 1, 4}) say(seat, PeerState::kDisconnected);
+  for (const NodeId node : {0, 1, 4}) say(node, PeerState::kDisconnected);
   kick_p3(kModerator, PeerState::kDisconnected);
   starve({3}, 7s);
   EXPECT_EQ(violations(), (Counts{{"silent_failure", 1}}));

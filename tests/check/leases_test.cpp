@@ -10,7 +10,7 @@ class Leases : public ScriptedCall {
   Leases() { lease = 1s; }
 
   // p2 stands by.
-  void stand_by(Seat child, Seat covered, uint64_t room = 3) {
+  void stand_by(NodeId child, NodeId covered, uint64_t room = 3) {
     observer.on_trace(now, 2,
                       {.kind = kStandbyGranted,
                        .other = id(child),
@@ -22,7 +22,7 @@ class Leases : public ScriptedCall {
 };
 
 TEST_F(Leases, AChildMaySwapOnlyUntilItsLeaseEnds) {
-  for (const Seat child : {3, 4}) trace(child, kAttemptBegan, 2, 2);
+  for (const NodeId child : {3, 4}) trace(child, kAttemptBegan, 2, 2);
   play(500ms);
   trace(3, kAttemptRenewed, 2, 2);
   play(1s);
@@ -59,7 +59,7 @@ TEST_F(Leases, AStandbySendsOnlyUnderALiveGrant) {
 }
 
 TEST_F(Leases, AGrantBecomesASlotOnlyInTheStepThatEndsIt) {
-  for (const Seat child : {3, 4}) stand_by(child, 1);
+  for (const NodeId child : {3, 4}) stand_by(child, 1);
   trace(2, kStandbyFreed, 3, 2);
   trace(2, kSlotGranted, 3, 2, 3);
   trace(2, kStandbyFreed, 4, 2);
@@ -79,7 +79,7 @@ TEST_F(Leases, OnlyTheGrantsThatCoverOneParentMustFitAtOnce) {
 }
 
 TEST_F(Leases, ASlotMustFitBesideTheGrantsThatHaveNotExpired) {
-  for (const Seat child : {3, 4}) stand_by(child, 1);
+  for (const NodeId child : {3, 4}) stand_by(child, 1);
   trace(2, kSlotGranted, 0, 2, 3);
   EXPECT_EQ(violations(), Counts{});
   trace(2, kSlotGranted, 1, 2, 3);

@@ -7,12 +7,12 @@ using enum EventKind;
 
 class Meetings : public ScriptedCall {
  protected:
-  static constexpr Seat kStranger = kSeats;
+  static constexpr NodeId kStranger = kNodes;
 
   Meetings() {
-    for (Seat seat = 0; seat < kSeats; ++seat) {
-      apply({.kind = kJoin, .from = name(seat), .begins_meeting = seat == 0});
-      say(seat, PeerState::kConnected);
+    for (NodeId node = 0; node < kNodes; ++node) {
+      apply({.kind = kJoin, .from = name(node), .begins_meeting = node == 0});
+      say(node, PeerState::kConnected);
     }
     observer.requested(now, 0, {1, RequestKind::kMute, name(4)});
     apply({.kind = kMute, .from = name(0), .target = name(4)});
@@ -20,11 +20,11 @@ class Meetings : public ScriptedCall {
   }
   void apply(Applied event) {
     event.index = event.time_ms = ++index;
-    for (Seat seat = 0; seat < kSeats; ++seat) observer.on_event(now, seat, event);
+    for (NodeId node = 0; node < kNodes; ++node) observer.on_event(now, node, event);
   }
   void begin_next_meeting(bool ends_mute) {
-    for (Seat seat = 0; seat < kSeats; ++seat)
-      apply({.kind = kLeave, .from = name(seat), .after_meeting = true});
+    for (NodeId node = 0; node < kNodes; ++node)
+      apply({.kind = kLeave, .from = name(node), .after_meeting = true});
     if (ends_mute)
       apply({.kind = kUnmute, .from = name(4), .target = name(4), .after_meeting = true});
     add_peer(kStranger);
@@ -79,9 +79,9 @@ TEST_F(Meetings, AMuteThatOutlivesAnEndForAllIsCaught) {
 }
 
 TEST_F(Meetings, AMuteThatOutlivesEveryonesGoodbyeIsCaught) {
-  for (Seat seat = 0; seat < kSeats; ++seat) {
-    observer.leaving(now, seat);
-    apply({.kind = kLeave, .from = name(seat)});
+  for (NodeId node = 0; node < kNodes; ++node) {
+    observer.leaving(now, node);
+    apply({.kind = kLeave, .from = name(node)});
   }
   add_peer(kStranger);
   apply({.kind = kJoin, .from = name(kStranger), .begins_meeting = true});
@@ -105,7 +105,7 @@ TEST_F(Meetings, EarlierChatForANewcomerWhoFoundNobodyIsCaught) {
       .index = index + 1, .kind = kChat, .from = name(3), .text = "in confidence", .time_ms = 1};
   apply(line);
   observer.on_event(now, 3, Acked{.request = 1, .index = index});
-  for (Seat seat = 0; seat < kSeats; ++seat) observer.stopped(now, seat);
+  for (NodeId node = 0; node < kNodes; ++node) observer.stopped(now, node);
   add_peer(kStranger);
   observer.on_event(now, kStranger, line);
   observer.on_event(
@@ -131,9 +131,9 @@ TEST_F(Meetings, ANewcomerIsNotBoundByAMuteWhoseEndNobodyWasShown) {
 }
 
 TEST_F(Meetings, UnknownIsAnAnswerOnlyForARunThatEnds) {
-  for (const Seat seat : {3, 4}) {
-    request_chat(seat, 1, "hello");
-    observer.on_event(now, seat, Refused{1, "left the call", true});
+  for (const NodeId node : {3, 4}) {
+    request_chat(node, 1, "hello");
+    observer.on_event(now, node, Refused{1, "left the call", true});
   }
   say(4, PeerState::kLeft);
   play(200ms);

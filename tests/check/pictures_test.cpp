@@ -12,7 +12,7 @@ namespace {
 // frame is one packet of 1,000 bytes.
 class Pictures : public testing::Test {
  protected:
-  static constexpr Seat kSeats = 6;
+  static constexpr NodeId kNodes = 6;
   static constexpr uint32_t kFps = 20;  // and a keyframe each second
   static constexpr uint32_t kSeconds = 10;
 
@@ -20,26 +20,26 @@ class Pictures : public testing::Test {
   using Choice = std::function<bool(Stamp& frame)>;
 
   Pictures() {
-    for (Seat seat = 0; seat < kSeats; ++seat) {
+    for (NodeId node = 0; node < kNodes; ++node) {
       Member& member = call.members.emplace_back();
       member.running = true;
-      member.local = seat == 0;
-      member.camera = seat != 0;
-      meter.add_seat();
+      member.local = node == 0;
+      member.camera = node != 0;
+      meter.add_node();
     }
     meter.on_started(0);
-    for (Seat seat = 0; seat < kSeats; ++seat) meter.on_joined(seat);
+    for (NodeId node = 0; node < kNodes; ++node) meter.on_joined(node);
     pass_floor(1);
   }
 
-  void pass_floor(Seat holder) {
+  void pass_floor(NodeId holder) {
     call.holders[0] = holder;
-    for (Seat seat = 0; seat < kSeats; ++seat) meter.update(seat);
+    for (NodeId node = 0; node < kNodes; ++node) meter.update(node);
   }
 
   void play(double seconds, const Choice& choice) {
     for (const uint32_t end = next + std::lround(seconds * kFps); next < end; ++next) {
-      for (Seat camera = 1; camera < kSeats; ++camera) {
+      for (NodeId camera = 1; camera < kNodes; ++camera) {
         call.now = Time{next * 50ms + 1ms};
         Stamp frame{.captured = call.now,
                     .number = next,
@@ -150,7 +150,7 @@ TEST_F(Pictures, NoOtherCameraStandsInForAPinnedOneWhileThatIsOn) {
 }
 
 TEST_F(Pictures, FewerCamerasThanTilesAreAllThatIsOwed) {
-  for (const Seat gone : {3, 4, 5}) {
+  for (const NodeId gone : {3, 4, 5}) {
     call.members[gone].running = false;
     meter.update(gone);
   }
@@ -169,7 +169,7 @@ TEST_F(Pictures, AFrameTwiceIsADuplicateButNotInTwoSizes) {
     deliver(frame);
     return true;
   });
-  EXPECT_EQ(results.violation_count(), kSeats - 1U);
+  EXPECT_EQ(results.violation_count(), kNodes - 1U);
 }
 
 }  // namespace

@@ -10,7 +10,7 @@ constexpr Duration kFreeze = 183ms;
 
 // Two seconds of one speaker, whose sound and picture take 100 ms but for the given exceptions.
 using Exceptions = std::map<uint32_t, std::optional<Duration>>;
-const Playout::Window kWindow{0, std::vector<Seat>(100, 1)};
+const Playout::Window kWindow{0, std::vector<NodeId>(100, 1)};
 
 Playout played(Exceptions audio, Exceptions pictures = {}) {
   Playout playout;
@@ -44,7 +44,7 @@ TEST(Playout, APageConcealsWhatIsLaterThanRecentPacketsWere) {
 
 TEST(Playout, EachSpeakerHasItsOwnDelay) {
   Playout::Window window = kWindow;
-  window.speakers[97] = kNoSeat;
+  window.speakers[97] = kNoNode;
   window.speakers[98] = window.speakers[99] = 2;
   EXPECT_FALSE(played({{97, std::nullopt}, {98, 500ms}, {99, 500ms}}).misses_sound(window));
 }
@@ -67,7 +67,7 @@ TEST_F(Noticed, OnlyThoseWhoWentWithoutAreCounted) {
   starve({4}, 400ms);
   finish();
   const EventResults& event = results.events.at(0);
-  EXPECT_EQ(event.listeners, kSeats);
+  EXPECT_EQ(event.listeners, kNodes);
   EXPECT_EQ(event.missed_sound, 2);
   EXPECT_EQ(event.lost_sound, 2);
   EXPECT_EQ(event.froze, 1);

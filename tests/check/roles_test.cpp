@@ -7,14 +7,14 @@ using enum TraceKind;
 
 class Roles : public ScriptedCall {
  protected:
-  void take_over(Seat seat, Term term) {
-    observer.on_trace(now, seat, {.kind = kParentDropped});
-    trace_term(seat, kRootBegan, roots[seat] = term);
+  void take_over(NodeId node, Term term) {
+    observer.on_trace(now, node, {.kind = kParentDropped});
+    trace_term(node, kRootBegan, roots[node] = term);
   }
-  void kill(Seat seat) {
-    observer.struck(now, 0, seat, Blow::kRemoves);
-    observer.stopped(now, seat);
-    starved.insert(seat);
+  void kill(NodeId node) {
+    observer.struck(now, 0, node, Blow::kRemoves);
+    observer.stopped(now, node);
+    starved.insert(node);
   }
   // The speaker's media flows on under p1, though nobody hosts.
   void lose_host() {
@@ -23,12 +23,12 @@ class Roles : public ScriptedCall {
     take_over(1, 2);
     attach(2, 1, 2);
   }
-  void begin_unannounced(Seat host, Term term) {
+  void begin_unannounced(NodeId host, Term term) {
     trace_term(host, kHostBegan, term);
     observer.on_event(now, host, HostChanged{name(host), term});
   }
   void all_say(PeerState state) {
-    for (Seat seat = 1; seat < kSeats; ++seat) say(seat, state);
+    for (NodeId node = 1; node < kNodes; ++node) say(node, state);
   }
   void play_fed(Duration length) {
     for (const Time end = now + length; now < end; play(100ms)) admit(4, 1, 1, 2);
@@ -36,7 +36,7 @@ class Roles : public ScriptedCall {
   // p1 and p2 take turns, and each gives up after `each`.
   void pass_around(Duration each, Duration length) {
     for (const Time end = now + length; now < end; play(20ms)) {
-      const auto host = static_cast<Seat>(1 + ++last_term % 2);
+      const auto host = static_cast<NodeId>(1 + ++last_term % 2);
       trace_term(0, kHostEnded, 1);
       begin_hosting(host, last_term);
       play(each);
@@ -92,8 +92,8 @@ TEST_F(Roles, TwoRootsMayLastWhileTheyHaveNoPath) {
 
 TEST_F(Roles, TwoRootsMayLastWhileNeitherSideCanLearnTheOthersAddress) {
   observer.set_rendezvous_up(now, false);
-  for (Seat seat = 0; seat < kSeats; ++seat) {
-    observer.set_access(now, seat, {.nat = Nat::kCone, .up_kbps = 10'000, .address = seat == 2});
+  for (NodeId node = 0; node < kNodes; ++node) {
+    observer.set_access(now, node, {.nat = Nat::kCone, .up_kbps = 10'000, .address = node == 2});
   }
   take_over(2, 2);
   play(5s);
@@ -104,8 +104,8 @@ TEST_F(Roles, TwoRootsMayLastWhileNeitherSideCanLearnTheOthersAddress) {
 }
 
 TEST_F(Roles, TwoRootsMayLastWhileOneTreeHasNoRoom) {
-  for (Seat seat = 0; seat < kSeats; ++seat) {
-    observer.set_access(now, seat, {.up_kbps = seat < 3 ? 50U : 20U});
+  for (NodeId node = 0; node < kNodes; ++node) {
+    observer.set_access(now, node, {.up_kbps = node < 3 ? 50U : 20U});
   }
   take_over(2, 2);
   play(5s);
@@ -162,7 +162,7 @@ TEST_F(Roles, AHostHasServedOnceItLastsASecondOrAnEventIsApplied) {
   pass_around(1s, 8s);
   pass_around(40ms, 5s);
   request_chat(1, 1, "a");
-  for (Seat seat = 0; seat < kSeats; ++seat) apply_chat(seat, 1, 1, "a");
+  for (NodeId node = 0; node < kNodes; ++node) apply_chat(node, 1, 1, "a");
   pass_around(40ms, 5s);
   begin_hosting(0, ++last_term);
   play(5s);
@@ -210,7 +210,7 @@ TEST_F(Roles, NotOrphanedUntilARestartedVoterMayVote) {
 }
 
 TEST_F(Roles, SilentFailureUnderAHostThatHasLostItsMajority) {
-  for (const Seat seat : {3, 4}) attach(seat, 0, 2);
+  for (const NodeId node : {3, 4}) attach(node, 0, 2);
   kill(1);
   kill(2);
   play(5s);
@@ -230,8 +230,8 @@ TEST_F(Roles, SilentFailureBehindAWallButNotWhileTheHostIsOverheard) {
 }
 
 TEST_F(Roles, APeerThatFindsItsHostAgainCountsFromWhenThatHostLostItsMajority) {
-  for (const Seat seat : {3, 4}) attach(seat, 0, 2);
-  for (const Seat seat : {0, 4}) say(seat, PeerState::kDisconnected);
+  for (const NodeId node : {3, 4}) attach(node, 0, 2);
+  for (const NodeId node : {0, 4}) say(node, PeerState::kDisconnected);
   isolate(3);
   play(3s);
   kill(1);
@@ -283,12 +283,12 @@ TEST_F(Roles, AHostThatNobodyHearsOfIsNoReasonToSayNothing) {
 TEST_F(Roles, HostsThatGiveUpBeforeTheNewsArrivesAreNoHosts) {
   trace_term(0, kHostEnded, 1);
   for (Term term = 2; term < 10; ++term) {
-    const auto host = static_cast<Seat>(1 + term % 2);
+    const auto host = static_cast<NodeId>(1 + term % 2);
     begin_unannounced(host, term);
     play(20ms);
     trace_term(host, kHostEnded, term);
-    for (Seat seat = 0; seat < kSeats; ++seat) {
-      observer.on_event(now, seat, HostChanged{name(host), term});
+    for (NodeId node = 0; node < kNodes; ++node) {
+      observer.on_event(now, node, HostChanged{name(host), term});
     }
     play(1s);
   }
@@ -344,7 +344,7 @@ TEST_F(Roles, APeerThatNamesNoAbleHostGainsNothingFromOthersThatDo) {
 
 TEST_F(Roles, SilentFailureWhereTheHostsEventsDoNotArrive) {
   request_chat(1, 1, "a");
-  for (const Seat seat : {0, 1}) apply_chat(seat, 1, 1, "a");
+  for (const NodeId node : {0, 1}) apply_chat(node, 1, 1, "a");
   play(5s);
   apply_chat(2, 1, 1, "a");
   say(3, PeerState::kDisconnected);
@@ -366,7 +366,9 @@ TEST_F(Roles, PeersLeftWithoutMediaAreCountedSixSecondsOn) {
 
 class Quorums : public ScriptedCall {
  protected:
-  void give_log(Seat seat) { observer.on_event(now, seat, Applied{1, EventKind::kJoin, name(0)}); }
+  void give_log(NodeId node) {
+    observer.on_event(now, node, Applied{1, EventKind::kJoin, name(0)});
+  }
 };
 
 TEST_F(Quorums, OneMemberOutOfReachDoesNotKeepAMajorityFromMeeting) {
@@ -377,8 +379,8 @@ TEST_F(Quorums, OneMemberOutOfReachDoesNotKeepAMajorityFromMeeting) {
 }
 
 TEST_F(Quorums, RestartedVotersNeedOneDiskMoreThanAMajority) {
-  for (Seat seat = 0; seat < kSeats; ++seat) give_log(seat);
-  for (const Seat voter : {0, 1, 2}) restart(voter, Disk::kIntact);
+  for (NodeId node = 0; node < kNodes; ++node) give_log(node);
+  for (const NodeId voter : {0, 1, 2}) restart(voter, Disk::kIntact);
   isolate(4);
   EXPECT_EQ(observer.best_quorum(), Quorum::kSure);
   isolate(2);
@@ -387,7 +389,7 @@ TEST_F(Quorums, RestartedVotersNeedOneDiskMoreThanAMajority) {
 
 // No host serves for 11 s, and nobody says disconnected.
 TEST_F(Roles, LosingTheMajorityDoesNotForgiveHostsThatNeverServed) {
-  for (const Seat seat : {3, 4}) attach(seat, 0, 2);
+  for (const NodeId node : {3, 4}) attach(node, 0, 2);
   pass_around(40ms, 5500ms);
   kill(1);
   kill(2);
@@ -399,10 +401,10 @@ TEST_F(Roles, LosingTheMajorityDoesNotForgiveHostsThatNeverServed) {
 TEST_F(Roles, AMajorityThatComesAndGoesDoesNotExcuseHostsThatNeverServed) {
   for (int round = 0; round < 4; ++round) {
     pass_around(40ms, 5s);
-    for (const Seat seat : {1, 2})
-      observer.set_access(now, seat, {.up_kbps = 10'000, .side = seat, .walls = seat});
+    for (const NodeId node : {1, 2})
+      observer.set_access(now, node, {.up_kbps = 10'000, .side = node, .walls = node});
     play(100ms);
-    for (const Seat seat : {1, 2}) observer.set_access(now, seat, {.up_kbps = 10'000});
+    for (const NodeId node : {1, 2}) observer.set_access(now, node, {.up_kbps = 10'000});
   }
   EXPECT_GT(violations()["silent_failure"], 0);
 }

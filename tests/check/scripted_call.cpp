@@ -11,30 +11,31 @@ ScriptedCall::ScriptedCall(uint32_t floors, CouncilPolicy council)
                 .measured_from = kMeasuredFrom,
                 .measured_until = kMeasuredFrom + kMeasured},
                results) {
-  for (Seat seat = 0; seat < kSeats; ++seat) add_peer(seat);
+  for (NodeId node = 0; node < kNodes; ++node) add_peer(node);
   begin_hosting(0, 1);
   trace_term(0, TraceKind::kRootBegan, 1);
   const std::array voters = {id(0), id(1), id(2)};
   observer.on_trace(now, 0, {.kind = TraceKind::kVotersChanged, .term = 1, .voters = voters});
-  for (Seat seat = 1; seat < kSeats; ++seat) attach(seat, seat < 3 ? 0 : 1, 1);
-  for (Seat seat = 0; seat < kSeats; ++seat) say(seat, PeerState::kConnected);
+  for (NodeId node = 1; node < kNodes; ++node) attach(node, node < 3 ? 0 : 1, 1);
+  for (NodeId node = 0; node < kNodes; ++node) say(node, PeerState::kConnected);
   observer.floor_passed(now, 0, speaker);
   play(kMeasuredFrom - now);
 }
 
-void ScriptedCall::add_peer(Seat seat, bool local) {
-  observer.add_member(seat, {name(seat), {.up_kbps = 10'000}, local});
-  observer.identify(seat, id(seat));
-  observer.started(now, seat, Disk::kIntact);
+void ScriptedCall::add_peer(NodeId node, bool local) {
+  observer.add_member(node, {name(node), {.up_kbps = 10'000}, local});
+  observer.identify(node, id(node));
+  observer.started(now, node, Disk::kIntact);
 }
 
-void ScriptedCall::restart(Seat seat, Disk disk) {
-  observer.stopped(now, seat);
-  observer.started(now, seat, disk);
+void ScriptedCall::restart(NodeId node, Disk disk) {
+  observer.stopped(now, node);
+  observer.started(now, node, disk);
 }
 
-void ScriptedCall::trace(Seat seat, TraceKind kind, Seat other, uint64_t counter, uint64_t detail) {
-  observer.on_trace(now, seat,
+void ScriptedCall::trace(NodeId node, TraceKind kind, NodeId other, uint64_t counter,
+                         uint64_t detail) {
+  observer.on_trace(now, node,
                     {.kind = kind,
                      .other = id(other),
                      .generation = {1, counter},
@@ -42,36 +43,36 @@ void ScriptedCall::trace(Seat seat, TraceKind kind, Seat other, uint64_t counter
                      .lease = lease});
 }
 
-void ScriptedCall::trace_term(Seat seat, TraceKind kind, Term term) {
-  observer.on_trace(now, seat, {.kind = kind, .term = term, .epoch = {term}});
+void ScriptedCall::trace_term(NodeId node, TraceKind kind, Term term) {
+  observer.on_trace(now, node, {.kind = kind, .term = term, .epoch = {term}});
 }
 
-void ScriptedCall::begin_hosting(Seat host, Term term) {
+void ScriptedCall::begin_hosting(NodeId host, Term term) {
   trace_term(host, TraceKind::kHostBegan, term);
-  for (Seat seat = 0; seat < kSeats; ++seat) {
-    observer.on_event(now, seat, HostChanged{name(host), term});
+  for (NodeId node = 0; node < kNodes; ++node) {
+    observer.on_event(now, node, HostChanged{name(host), term});
   }
 }
 
-void ScriptedCall::admit(Seat seat, Seat from, uint64_t counter, Term term) {
-  observer.on_trace(now, seat,
+void ScriptedCall::admit(NodeId node, NodeId from, uint64_t counter, Term term) {
+  observer.on_trace(now, node,
                     {.kind = TraceKind::kAdmitted,
                      .other = id(from),
                      .generation = {1, counter},
                      .epoch = {term}});
 }
 
-void ScriptedCall::attach(Seat seat, Seat parent, uint64_t counter, bool rollback) {
-  trace(seat, TraceKind::kAttemptBegan, parent, counter);
-  trace(seat, TraceKind::kSwapped, parent, counter, rollback ? 1 : 0);
+void ScriptedCall::attach(NodeId node, NodeId parent, uint64_t counter, bool rollback) {
+  trace(node, TraceKind::kAttemptBegan, parent, counter);
+  trace(node, TraceKind::kSwapped, parent, counter, rollback ? 1 : 0);
 }
 
-void ScriptedCall::request_chat(Seat seat, RequestId request, const std::string& text) {
-  observer.requested(now, seat, {.id = request, .text = text});
+void ScriptedCall::request_chat(NodeId node, RequestId request, const std::string& text) {
+  observer.requested(now, node, {.id = request, .text = text});
 }
 
-void ScriptedCall::apply_chat(Seat seat, uint64_t index, Seat from, const std::string& text) {
-  observer.on_event(now, seat, Applied{.index = index, .from = name(from), .text = text});
+void ScriptedCall::apply_chat(NodeId node, uint64_t index, NodeId from, const std::string& text) {
+  observer.on_event(now, node, Applied{.index = index, .from = name(from), .text = text});
 }
 
 Delivery ScriptedCall::delivery_of(const Stamp& stamp, size_t bytes) {
@@ -83,10 +84,10 @@ Delivery ScriptedCall::delivery_of(const Stamp& stamp, size_t bytes) {
                                            .payload = payload});
 }
 
-void ScriptedCall::deliver(Seat seat, const Stamp& stamp) {
+void ScriptedCall::deliver(NodeId node, const Stamp& stamp) {
   const Delivery delivery = delivery_of(stamp);
-  observer.overhear(now, seat, Opened{kUnknownLink, Sighting{delivery.packet, stamp.captured}});
-  observer.on_deliver(now, seat, delivery);
+  observer.overhear(now, node, Opened{kUnknownLink, Sighting{delivery.packet, stamp.captured}});
+  observer.on_deliver(now, node, delivery);
 }
 
 Stamp ScriptedCall::audio_stamp() const {
@@ -96,10 +97,10 @@ Stamp ScriptedCall::audio_stamp() const {
 
 void ScriptedCall::send(Stamp stamp) {
   observer.published(now, stamp);
-  for (Seat seat = 0; seat < kSeats; ++seat) {
-    if (seat == speaker || starved.contains(seat)) continue;
-    if (stamp.kind == MediaKind::kVideo && without_video.contains(seat)) continue;
-    for (stamp.part = 0; stamp.part < stamp.parts; ++stamp.part) deliver(seat, stamp);
+  for (NodeId node = 0; node < kNodes; ++node) {
+    if (node == speaker || starved.contains(node)) continue;
+    if (stamp.kind == MediaKind::kVideo && without_video.contains(node)) continue;
+    for (stamp.part = 0; stamp.part < stamp.parts; ++stamp.part) deliver(node, stamp);
   }
 }
 
@@ -107,7 +108,7 @@ void ScriptedCall::play(Duration length) {
   for (const Time end = now + length; now < end;) {
     now += kAudioInterval;
     if (now.time_since_epoch() % CallObserver::kTickInterval == 0s) observer.tick(now);
-    if (speaker == kNoSeat) continue;
+    if (speaker == kNoNode) continue;
     for (const auto& [root, term] : roots) {
       if (!starved.contains(root)) trace_term(root, TraceKind::kOriginated, term);
     }
@@ -122,10 +123,10 @@ void ScriptedCall::play(Duration length) {
   }
 }
 
-void ScriptedCall::starve(std::set<Seat> seats, Duration length) {
-  starved.swap(seats);
+void ScriptedCall::starve(std::set<NodeId> nodes, Duration length) {
+  starved.swap(nodes);
   play(length);
-  starved.swap(seats);
+  starved.swap(nodes);
 }
 
 void ScriptedCall::finish() {

@@ -15,7 +15,7 @@ namespace lanternhall::check {
 // measured from kMeasuredFrom, to which the constructor plays it.
 class ScriptedCall : public testing::Test {
  protected:
-  static constexpr Seat kSeats = 5;
+  static constexpr NodeId kNodes = 5;
   static constexpr Time kMeasuredFrom{10s};
   static constexpr Duration kMeasured = 20s;
   static constexpr Duration kTransit = 10ms;
@@ -29,31 +29,31 @@ class ScriptedCall : public testing::Test {
 
   explicit ScriptedCall(uint32_t floors = 1, CouncilPolicy council = CouncilPolicy::kMembers);
 
-  static MemberId id(Seat seat) { return MemberId{100U + seat}; }
-  static std::string name(Seat seat) { return fmt::format("p{}", seat); }
-  void add_peer(Seat seat, bool local = true);
-  void restart(Seat seat, Disk disk);
+  static MemberId id(NodeId node) { return MemberId{100U + node}; }
+  static std::string name(NodeId node) { return fmt::format("p{}", node); }
+  void add_peer(NodeId node, bool local = true);
+  void restart(NodeId node, Disk disk);
 
-  void trace(Seat seat, TraceKind kind, Seat other, uint64_t counter, uint64_t detail = 0);
-  void trace_term(Seat seat, TraceKind kind, Term term);
+  void trace(NodeId node, TraceKind kind, NodeId other, uint64_t counter, uint64_t detail = 0);
+  void trace_term(NodeId node, TraceKind kind, Term term);
   // Everybody hears of it.
-  void begin_hosting(Seat host, Term term);
-  void admit(Seat seat, Seat from, uint64_t counter, Term term = 1);
-  void attach(Seat seat, Seat parent, uint64_t counter, bool rollback = false);
-  void isolate(Seat seat) {
-    observer.set_access(now, seat, {.up_kbps = 10'000, .side = 1, .walls = 1});
+  void begin_hosting(NodeId host, Term term);
+  void admit(NodeId node, NodeId from, uint64_t counter, Term term = 1);
+  void attach(NodeId node, NodeId parent, uint64_t counter, bool rollback = false);
+  void isolate(NodeId node) {
+    observer.set_access(now, node, {.up_kbps = 10'000, .side = 1, .walls = 1});
   }
-  void say(Seat seat, PeerState state) { observer.on_event(now, seat, StateChanged{state}); }
-  void request_chat(Seat seat, RequestId request, const std::string& text);
-  void apply_chat(Seat seat, uint64_t index, Seat from, const std::string& text);
+  void say(NodeId node, PeerState state) { observer.on_event(now, node, StateChanged{state}); }
+  void request_chat(NodeId node, RequestId request, const std::string& text);
+  void apply_chat(NodeId node, uint64_t index, NodeId from, const std::string& text);
   static Delivery delivery_of(const Stamp& stamp, size_t bytes = 100);
   // Over a link whose sender the checker does not know, and so does not judge.
-  void deliver(Seat seat, const Stamp& stamp);
+  void deliver(NodeId node, const Stamp& stamp);
   Stamp audio_stamp() const;
 
   // Media flows to every peer that is not starved, while the host has a speaker.
   void play(Duration length);
-  void starve(std::set<Seat> seats, Duration length);
+  void starve(std::set<NodeId> nodes, Duration length);
   // Plays to the end of the run.
   void finish();
   // Those above 0.
@@ -62,11 +62,11 @@ class ScriptedCall : public testing::Test {
   Results results;
   CallObserver observer;
   Time now;
-  Seat speaker = 0;
-  Duration lease = 1h;                 // of every step
-  std::map<Seat, Term> roots{{0, 1}};  // who originates
-  std::set<Seat> starved;
-  std::set<Seat> without_video;
+  NodeId speaker = 0;
+  Duration lease = 1h;                   // of every step
+  std::map<NodeId, Term> roots{{0, 1}};  // who originates
+  std::set<NodeId> starved;
+  std::set<NodeId> without_video;
 
  private:
   void send(Stamp stamp);

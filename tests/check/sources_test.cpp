@@ -9,18 +9,18 @@ using enum TraceKind;
 class Sources : public ScriptedCall {
  protected:
   Sources() {
-    for (Seat from = 0; from < kSeats; ++from) {
-      for (Seat to = 0; to < kSeats; ++to) {
+    for (NodeId from = 0; from < kNodes; ++from) {
+      for (NodeId to = 0; to < kNodes; ++to) {
         observer.overhear(now, from, LinkEnd{link(from, to), true});
         observer.overhear(now, to, LinkEnd{link(from, to), false});
       }
     }
   }
 
-  static LinkId link(Seat from, Seat to) { return 1 + from * kSeats + to; }
+  static LinkId link(NodeId from, NodeId to) { return 1 + from * kNodes + to; }
 
   // A video packet that nobody has had yet.
-  void capture(Seat by = 0, uint16_t bytes = 1000) {
+  void capture(NodeId by = 0, uint16_t bytes = 1000) {
     delivery = delivery_of(
         {.captured = now, .number = ++frames, .speaker = by, .kind = MediaKind::kVideo}, bytes);
     packet = {delivery.packet, now, bytes, by, 0, MediaKind::kVideo};
@@ -29,20 +29,22 @@ class Sources : public ScriptedCall {
     delivery = delivery_of({.captured = now, .number = ++frames}, 80);
     packet = {delivery.packet, now, 80, 0, 0, MediaKind::kAudio};
   }
-  void bring(Seat from, Seat to) { observer.overhear(now, to, Opened{link(from, to), packet}); }
-  void bring_parity(Seat from, Seat to) { observer.overhear(now, to, Opened{link(from, to)}); }
-  void hand_over(Seat seat, Seat while_reading) {
-    delivery.during = link(while_reading, seat);
-    observer.on_deliver(now, seat, delivery);
+  void bring(NodeId from, NodeId to) { observer.overhear(now, to, Opened{link(from, to), packet}); }
+  void bring_parity(NodeId from, NodeId to) { observer.overhear(now, to, Opened{link(from, to)}); }
+  void hand_over(NodeId node, NodeId while_reading) {
+    delivery.during = link(while_reading, node);
+    observer.on_deliver(now, node, delivery);
   }
-  void send(Seat from, Seat to) { observer.overhear(now, from, Sealed{link(from, to), packet}); }
+  void send(NodeId from, NodeId to) {
+    observer.overhear(now, from, Sealed{link(from, to), packet});
+  }
 
   // p2 sends video to these for so long.
-  void feed(const std::vector<Seat>& children, Duration length) {
+  void feed(const std::vector<NodeId>& children, Duration length) {
     for (const Time end = now + length; now < end; play(100ms)) {
       capture();
       bring(0, 2);
-      for (const Seat child : children) send(2, child);
+      for (const NodeId child : children) send(2, child);
     }
   }
 
@@ -64,7 +66,7 @@ TEST_F(Sources, ADeliveryMustHaveComeFromTheParent) {
 TEST_F(Sources, WhatTheOldParentSentCountsOnlyUntilTheSwap) {
   capture();
   bring(1, 3);
-  for (const Seat child : {3, 4}) attach(child, 2, 2);
+  for (const NodeId child : {3, 4}) attach(child, 2, 2);
   hand_over(3, 2);
   EXPECT_EQ(violations(), Counts{});
   bring_parity(2, 4);
@@ -75,7 +77,7 @@ TEST_F(Sources, WhatTheOldParentSentCountsOnlyUntilTheSwap) {
 
 TEST_F(Sources, WhatAStandbySentCountsOnlyAfterTheSwap) {
   capture();
-  for (const Seat child : {3, 4}) bring(2, child);
+  for (const NodeId child : {3, 4}) bring(2, child);
   play(20ms);
   attach(3, 2, 2);
   hand_over(3, 2);
@@ -86,7 +88,7 @@ TEST_F(Sources, WhatAStandbySentCountsOnlyAfterTheSwap) {
 
 TEST_F(Sources, AStandbysAudioCountsOnlyAfterTheSwapHoweverLongItIsHeld) {
   capture_audio();
-  for (const Seat child : {3, 4}) bring(2, child);
+  for (const NodeId child : {3, 4}) bring(2, child);
   play(20ms);
   attach(3, 2, 2);
   hand_over(3, 2);
@@ -109,7 +111,7 @@ TEST_F(Sources, AudioIsNotForwardedUnlessADatagramBroughtIt) {
 
 TEST_F(Sources, APacketThatIsSplitAnywhereInItsHeadIsStillTraced) {
   constexpr size_t kHeadAt = 300;
-  const auto bring_in_two = [&](Seat from, Seat to, size_t cut) {
+  const auto bring_in_two = [&](NodeId from, NodeId to, size_t cut) {
     Bytes message(2 * kHeadAt);
     write_synthetic({.captured = now, .number = frames}, std::span(message).subspan(kHeadAt, 80));
     std::vector<uint32_t> checks;
@@ -271,7 +273,7 @@ TEST_F(Sources, NothingMayBeRelayedToAMemberOnceItsKickIsApplied) {
 }
 
 TEST_F(Sources, AParentHasThreeSecondsToShedWhatItsTrueUplinkCannotCarry) {
-  for (const Seat child : {3, 4}) trace(2, kSlotGranted, child, 2, 3);
+  for (const NodeId child : {3, 4}) trace(2, kSlotGranted, child, 2, 3);
   feed({3, 4}, 5s);
   observer.set_access(now, 2, {.up_kbps = 1500});
   feed({3, 4}, 3s);
@@ -285,7 +287,7 @@ TEST_F(Sources, AParentHasThreeSecondsToShedWhatItsTrueUplinkCannotCarry) {
 class Capped : public Sources {
  protected:
   Capped() {
-    for (const Seat child : {3, 4}) trace(2, kSlotGranted, child, 2, 3);
+    for (const NodeId child : {3, 4}) trace(2, kSlotGranted, child, 2, 3);
     offer(1000, 1s);
     observer.set_access(now, 2, {.up_kbps = 1500});
   }
@@ -326,7 +328,7 @@ TEST_F(Sources, AChildThatIsFedNoPictureStillTakesOneUnlessItsVideoIsWithheld) {
     for (const Time end = now + length; now < end; feed({3}, 100ms)) trace(2, kFeedSent, 4, 2);
   };
   observer.set_access(now, 2, {.up_kbps = 1500});
-  for (const Seat child : {3, 4}) trace(2, kSlotGranted, child, 2, 3);
+  for (const NodeId child : {3, 4}) trace(2, kSlotGranted, child, 2, 3);
   trace(2, kVideoWithheld, 4, 2);
   feed_both(5s);
   EXPECT_EQ(violations(), Counts{});
@@ -340,7 +342,7 @@ TEST_F(Sources, AChildTakesNoPictureWhileItIsTheOneWhoSendsIt) {
     for (const Time end = now + length; now < end; feed({3}, 100ms)) trace(2, kFeedSent, 4, 2);
   };
   observer.set_access(now, 2, {.up_kbps = 1500});
-  for (const Seat child : {3, 4}) trace(2, kSlotGranted, child, 2, 3);
+  for (const NodeId child : {3, 4}) trace(2, kSlotGranted, child, 2, 3);
   observer.floor_passed(now, 0, speaker = 4);
   feed_both(5s);
   EXPECT_EQ(violations(), Counts{});
@@ -384,7 +386,7 @@ TEST_F(Relaying, OthersUploadsTakeRoom) {
 }
 
 TEST_F(Sources, TheThreeSecondsBeginOnceATokenBucketIsSpent) {
-  for (const Seat child : {3, 4}) trace(2, kSlotGranted, child, 2, 3);
+  for (const NodeId child : {3, 4}) trace(2, kSlotGranted, child, 2, 3);
   observer.set_access(now, 2, {.up_kbps = 1086, .burst_kb = 200});
   feed({3, 4}, 4900ms);
   EXPECT_EQ(violations(), Counts{});
@@ -394,7 +396,7 @@ TEST_F(Sources, TheThreeSecondsBeginOnceATokenBucketIsSpent) {
 
 TEST_F(Sources, SlotsWithoutVideoMustFitTheTrueUplinkToo) {
   observer.set_access(now, 2, {.up_kbps = 100});
-  for (const Seat child : {3, 4}) trace(2, kSlotGranted, child, 2, 3);
+  for (const NodeId child : {3, 4}) trace(2, kSlotGranted, child, 2, 3);
   play(5s);
   EXPECT_EQ(violations(), Counts{});
   trace(2, kSlotGranted, 1, 2, 3);

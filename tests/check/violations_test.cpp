@@ -17,7 +17,7 @@ TEST_F(Violations, NoneInAHealthyCallWithAMoveAndAChat) {
   trace(3, kSwapped, 2, 2);
   admit(3, 2, 2);
   request_chat(3, 1, "hello");
-  for (Seat seat = 0; seat < kSeats; ++seat) apply_chat(seat, 1, 3, "hello");
+  for (NodeId node = 0; node < kNodes; ++node) apply_chat(node, 1, 3, "hello");
   observer.on_event(now, 3, Acked{1, 1});
   finish();
   EXPECT_EQ(violations(), Counts{});
@@ -70,7 +70,7 @@ TEST_F(Violations, OverbookedPastTheBelievedRoomUntilASlotIsFreed) {
 }
 
 TEST_F(Violations, OverbookedPastMaxChildrenWhateverTheParentBelieves) {
-  for (const Seat child : {0, 1, 3, 4}) trace(2, kSlotGranted, child, 2, 100);
+  for (const NodeId child : {0, 1, 3, 4}) trace(2, kSlotGranted, child, 2, 100);
   EXPECT_EQ(violations(), (Counts{{"overbooked", 1}}));
 }
 
@@ -161,7 +161,7 @@ TEST_F(Violations, SilentFailureThoughAStarvedParentSendsHeartbeats) {
 }
 
 TEST_F(Violations, SilentFailureCountsFromWhenTheHostSentWhatWasStillOnItsWay) {
-  for (const Seat seat : {1, 3}) observer.set_access(now, seat, {.up_kbps = 10'000, .side = 1});
+  for (const NodeId node : {1, 3}) observer.set_access(now, node, {.up_kbps = 10'000, .side = 1});
   say(1, PeerState::kDisconnected);
   starve({1, 3}, 2s);
   trace_term(0, kOriginated, 1);
@@ -294,8 +294,8 @@ TEST_F(Violations, APeerThatWakesNeedsNoRendezvousToFindItsCall) {
 
 TEST_F(Violations, AnOrphanThatCanLearnNoAddressIsExcusedOnlyOnRequestAndOnlySoLong) {
   observer.set_rendezvous_up(now, false);
-  for (Seat seat = 0; seat < kSeats; ++seat) {
-    observer.set_access(now, seat, {.nat = Nat::kCone, .up_kbps = 10'000, .address = seat == 3});
+  for (NodeId node = 0; node < kNodes; ++node) {
+    observer.set_access(now, node, {.nat = Nat::kCone, .up_kbps = 10'000, .address = node == 3});
   }
   say(3, PeerState::kDisconnected);
   starve({3}, 7s);
@@ -314,7 +314,7 @@ TEST_F(Violations, AnOrphanThatCanLearnNoAddressIsExcusedOnlyOnRequestAndOnlySoL
 TEST_F(Violations, AJoinOrALeaveIsLostIfTheLogEndsBeforeIt) {
   observer.on_event(now, 1, Applied{1, EventKind::kJoin, name(3)});
   observer.on_event(now, 1, Applied{2, EventKind::kLeave, name(4)});
-  for (Seat seat = 0; seat < kSeats; ++seat) say(seat, PeerState::kDisconnected);
+  for (NodeId node = 0; node < kNodes; ++node) say(node, PeerState::kDisconnected);
   finish();
   EXPECT_EQ(violations(), (Counts{{"acked_lost", 2}}));
 }
@@ -336,7 +336,7 @@ TEST_F(AckedChat, IsLostIfAnotherEventTakesItsIndex) {
 }
 
 TEST_F(AckedChat, IsLostIfTheLogEndsBeforeIt) {
-  for (Seat seat = 0; seat < kSeats; ++seat) apply_chat(seat, 4, 4, "other");
+  for (NodeId node = 0; node < kNodes; ++node) apply_chat(node, 4, 4, "other");
   finish();
   EXPECT_EQ(violations(), (Counts{{"acked_lost", 1}}));
 }
@@ -372,7 +372,7 @@ TEST_F(Violations, GapWithinARunAndAcrossARestartWithTheDisk) {
 
 TEST_F(Violations, GapAfterAnOldDiskUnlessThatIsFromBeforeThePeerWasInTheCall) {
   for (const char* text : {"1", "5"}) request_chat(1, std::stoi(text), text);
-  for (Seat seat = 0; seat < kSeats; ++seat) apply_chat(seat, 1, 1, "1");
+  for (NodeId node = 0; node < kNodes; ++node) apply_chat(node, 1, 1, "1");
   play(kOldDiskAge + 1s);
   restart(4, Disk::kOld);
   apply_chat(4, 5, 1, "5");
@@ -455,10 +455,10 @@ TEST_F(Violations, WrongMediaForAMuteThatCameBeforeARunsFirstEvent) {
 }
 
 TEST_F(Violations, OfARemotePeerCountOnlyIfItsMachineIsLost) {
-  for (const Seat seat : {5, 6}) {
-    add_peer(seat, false);
-    attach(seat, 0, 1);
-    trace(seat, kAttemptBegan, 2, 1);
+  for (const NodeId node : {5, 6}) {
+    add_peer(node, false);
+    attach(node, 0, 1);
+    trace(node, kAttemptBegan, 2, 1);
   }
   observer.lost(now, 6);
   finish();

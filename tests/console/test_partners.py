@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -84,6 +85,35 @@ def test_after_a_power_cut_an_empty_server_makes_up_for_one_that_is_lost(three: 
         server.kill()
         server.wait()
     shutil.rmtree(three.folder / "c.test")
+    for name in PORTS:
+        three.start(name)
+    three.await_words("has caught up", *PORTS)
+
+
+def test_all_restart_with_one_copy_from_before_the_other_disks_were_replaced(three: Three) -> None:
+    three.internet.name("c.test", HERE)
+    servers = {name: three.start(name) for name in PORTS}
+    three.await_words("has caught up", *PORTS)
+    key = three.folder / "owner.key"
+    subprocess.run([PROGRAM, "key", key], check=True)
+    assert three.internet.spawn(
+        [PROGRAM, "create", f"--rendezvous={HERE}:7101", f"--owner={key}"]).wait() == 0
+    time.sleep(2)  # A server saves what it has seen of its partners within a second.
+
+    def kill(*names: str) -> None:
+        for name in names:
+            servers[name].kill()
+            servers[name].wait()
+
+    for name in PORTS:
+        kill(name)
+        (three.folder / name).rename(three.folder / f"{name}.old")
+        servers[name] = three.start(name)
+        three.await_words("has caught up", name)
+    kill(*PORTS)
+    shutil.rmtree(three.folder / "a.test")
+    shutil.copytree(three.folder / "a.test.old", three.folder / "a.test",
+                    ignore=shutil.ignore_patterns("*.socket"))
     for name in PORTS:
         three.start(name)
     three.await_words("has caught up", *PORTS)

@@ -31,5 +31,15 @@ TEST(DownlinkGauge, StatesNoLimitBehindADownloadOnALinkThatIsKnownToBeFast) {
   EXPECT_EQ(gauge.kbps(), kNoLimit);
 }
 
+TEST(DownlinkGauge, TakesBackALimitOnceItsQueueProvesToBeTheWholeCalls) {
+  for (const Duration later : {1s, 20s}) {
+    DownlinkGauge gauge;
+    fill(gauge, 2s);
+    ASSERT_LT(gauge.kbps(), 900U);
+    gauge.on_crowd(kStart + 2s + later);
+    EXPECT_EQ(gauge.kbps() == kNoLimit, later == 1s);
+  }
+}
+
 }  // namespace
 }  // namespace lanternhall::flow

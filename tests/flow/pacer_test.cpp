@@ -42,6 +42,13 @@ TEST(Pacer, RoutineControlKeepsNoQueueThatATrialWouldCount) {
   }
 }
 
+TEST(Pacer, TrafficThatItCannotHoldBackShutsControlOutOnlyBriefly) {
+  Pacer pacer(200);
+  Time now{};
+  for (; now < Time{2s}; now += 10ms) pacer.charge(now, 1000, Priority::kControl);
+  EXPECT_LT(pacer.clear_at(now, Priority::kControl), now + 500ms);
+}
+
 TEST(Pacer, VideoGivesWayToAudio) {
   EXPECT_LT(shares_among({Priority::kVideo, Priority::kAudio})[Priority::kVideo], 0.01);
 }

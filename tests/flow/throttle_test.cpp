@@ -47,6 +47,56 @@ TEST(Throttle, ARememberedCrowdDoesNotExplainAQueueOnTheWayOut) {
   EXPECT_TRUE(throttle.on_trial());
 }
 
+// A camera's few hundred kbit/s on a fast link.
+class LightLoad : public testing::Test {
+ protected:
+  static constexpr uint32_t kLinkKbps = 7000;
+
+  LightLoad() { throttle_.rest(now_); }
+
+  void review(size_t sent_kbps, Evidence evidence, int times = 1) {
+    evidence.round_trip = 40ms;
+    for (; times > 0; --times) {
+      throttle_.charge(now_, sent_kbps * 15, Priority::kVideo);
+      now_ += Throttle::kReviewInterval;
+      throttle_.review(now_, evidence);
+    }
+  }
+  // The queue fills at once, and has gone when the trial ends.
+  void surge(size_t sent_kbps, double delivered_kbps) {
+    review(sent_kbps, {.queue = 0ms, .delivered_kbps = delivered_kbps}, 8);
+    review(sent_kbps,
+           {.queue = 100ms, .delay = 100ms, .delivered_kbps = delivered_kbps, .surges = true});
+    ASSERT_TRUE(throttle_.on_trial());
+    review(100, {.queue = 0ms, .delivered_kbps = delivered_kbps}, 2);
+    ASSERT_FALSE(throttle_.on_trial());
+  }
+
+  Throttle throttle_{{kLinkKbps, kLinkKbps}, 2};
+  Time now_ = kStart;
+};
+
+TEST_F(LightLoad, IsBlamedOnlyForTheSecondSurgeThroughWhichNearlyAllOfItCame) {
+  surge(330, 270);
+  EXPECT_EQ(throttle_.rate().kbps, kLinkKbps);
+  surge(330, 270);
+  EXPECT_LT(throttle_.rate().kbps, 270U);
+}
+
+TEST_F(LightLoad, RegainsItsRateIfAQueueOutlastsItsCut) {
+  surge(900, 400);
+  ASSERT_LT(throttle_.rate().kbps, 400U);
+  review(90, {.queue = 0ms, .delay = 60ms, .delivered_kbps = 90}, 10);
+  EXPECT_EQ(throttle_.rate().kbps, kLinkKbps);
+}
+
+TEST_F(LightLoad, KeepsItsCutWhileItStillFillsTheLinkOrTheQueueIsLong) {
+  surge(900, 400);
+  review(390, {.queue = 0ms, .delay = 60ms, .delivered_kbps = 390}, 10);
+  review(90, {.queue = 0ms, .delay = 600ms, .delivered_kbps = 90}, 10);
+  EXPECT_LT(throttle_.rate().kbps, 400U);
+}
+
 TEST(Throttle, ALongSurgeHushesEvenControlUntilItHasDrained) {
   Throttle throttle({3000, 3000}, 2);
   Time now = kStart;

@@ -71,28 +71,28 @@ void play(FuzzedDataProvider& input) {
   room.meddle = [&](Room::Datagram& datagram) {
     for (Ambush& ambush : ambushes) ambush.spring(datagram.bytes);
   };
-  const auto any_seat = [&] { return input.ConsumeIntegralInRange<size_t>(0, Room::kPeers - 1); };
+  const auto any_node = [&] { return input.ConsumeIntegralInRange<size_t>(0, Room::kPeers - 1); };
   for (RequestId id = 0; id < kMostSteps && input.remaining_bytes() > 0; ++id) {
     const auto step = input.ConsumeEnum<Step>();
-    const size_t seat = any_seat();
+    const size_t node = any_node();
     if (step == Step::kAmbush) {
       ambushes.emplace_back(input);
     } else if (step == Step::kJunk) {
-      const Address to = Room::address(input.ConsumeBool() ? seat : Room::kPeers);
-      room.post({Room::address(any_seat()), to, some_bytes(input, 2047)});
+      const Address to = Room::address(input.ConsumeBool() ? node : Room::kPeers);
+      room.post({Room::address(any_node()), to, some_bytes(input, 2047)});
     } else if (step == Step::kRequest) {
       const auto kind = static_cast<RequestKind>(
           input.ConsumeIntegralInRange<int>(0, static_cast<int>(RequestKind::kMessage)));
       const std::string word =
           input.PickValueInArray({"open", "lobby", "locked", "moderators", "on"});
-      const std::string target = input.ConsumeBool() ? Room::name(any_seat()) : word;
-      room.peer(seat)->submit(room.now(), {id, kind, target, "Hello?\non\nopen"});
+      const std::string target = input.ConsumeBool() ? Room::name(any_node()) : word;
+      room.peer(node)->submit(room.now(), {id, kind, target, "Hello?\non\nopen"});
     } else if (step == Step::kRestart) {
       // An edited entry may have reached the disk.
-      room.disk(seat) = {};
-      room.start(seat);
+      room.disk(node) = {};
+      room.start(node);
     } else {
-      room.peer(seat)->leave(room.now());
+      room.peer(node)->leave(room.now());
     }
     room.run(input.ConsumeIntegralInRange<int>(0, kMostTicksInAStep));
   }

@@ -12,13 +12,13 @@ constexpr int kMostTicksToJoin = 300;
 
 }  // namespace
 
-void Room::Seat::send(const Address& to, ByteView datagram, Cargo /*cargo*/) {
+void Room::Node::send(const Address& to, ByteView datagram, Cargo /*cargo*/) {
   LANTERNHALL_REQUIRE(datagram.size() <= kMaxDatagramBytes);
   if (number >= kPeers - 2 && to == address(2 * kPeers - 3 - number)) return;
   room->post({address(number), to, {datagram.begin(), datagram.end()}});
 }
 
-void Room::Seat::tick(Time now) {
+void Room::Node::tick(Time now) {
   for (DiskWrite& write : std::exchange(writes, {})) {
     const WriteId id = write.id;
     peer->handle_write_done(now, id, disk.apply(std::move(write)));
@@ -30,31 +30,31 @@ void Room::Seat::tick(Time now) {
 
 Room::Room() {
   keeper_.start(now_ - 1min);  // One that has just started holds elections back.
-  for (size_t seat = 0; seat < kPeers; ++seat) {
-    seats_[seat].room = this;
-    seats_[seat].number = seat;
-    start(seat);
+  for (size_t node = 0; node < kPeers; ++node) {
+    nodes_[node].room = this;
+    nodes_[node].number = node;
+    start(node);
   }
-  const auto joined = [](const Seat& seat) { return seat.peer->state() == PeerState::kConnected; };
-  for (int tick = 0; !std::ranges::all_of(seats_, joined); ++tick) {
+  const auto joined = [](const Node& node) { return node.peer->state() == PeerState::kConnected; };
+  for (int tick = 0; !std::ranges::all_of(nodes_, joined); ++tick) {
     LANTERNHALL_REQUIRE(tick < kMostTicksToJoin);
     run(1);
   }
 }
 
-void Room::start(size_t seat) {
-  Seat& place = seats_[seat];
+void Room::start(size_t node) {
+  Node& place = nodes_[node];
   place.peer.reset();
   place.writes.clear();
   const PeerConfig config{.suite = &cheap_suite(),
-                          .identity = {static_cast<uint8_t>(seat)},
+                          .identity = {static_cast<uint8_t>(node)},
                           .entropy = {++runs_},
                           .rendezvous = {address(kPeers)},
-                          .local_addresses = {address(seat)},
+                          .local_addresses = {address(node)},
                           .creates_call = runs_ == 1,
                           .council = CouncilPolicy::kMembers,
-                          .name = name(seat),
-                          .region = name(seat),
+                          .name = name(node),
+                          .region = name(node),
                           .uplink_kbps = 10'000,
                           .max_children = 2};
   place.peer = std::make_unique<Peer>(config, place.disk, place, now_);
@@ -75,9 +75,9 @@ void Room::arrive(Datagram& datagram) {
       server_.handle_datagram(now_, datagram.from, datagram.bytes);
     }
   }
-  for (Seat& seat : seats_) {
-    if (seat.peer && datagram.to == address(seat.number)) {
-      seat.peer->handle_datagram(now_, datagram.from, datagram.bytes);
+  for (Node& node : nodes_) {
+    if (node.peer && datagram.to == address(node.number)) {
+      node.peer->handle_datagram(now_, datagram.from, datagram.bytes);
     }
   }
 }
@@ -98,8 +98,8 @@ void Room::run(int ticks) {
     now_ += kTick;
     for (Datagram& datagram : std::exchange(in_flight_, {})) arrive(datagram);
     if (keeper_.deadline() <= now_) keeper_.handle_timer(now_);
-    for (Seat& seat : seats_) {
-      if (seat.peer) seat.tick(now_);
+    for (Node& node : nodes_) {
+      if (node.peer) node.tick(now_);
     }
     speak();
   }

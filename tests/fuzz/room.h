@@ -25,21 +25,21 @@ class Room final : private RendezvousServer::Output, private keeper::Server::Out
 
   void run(int ticks);
   // Throws std::runtime_error if the peer refuses what is on its disk.
-  void start(size_t seat);
+  void start(size_t node);
   // Null after such a refusal.
-  Peer* peer(size_t seat) { return seats_[seat].peer.get(); }
-  StoredState& disk(size_t seat) { return seats_[seat].disk; }
+  Peer* peer(size_t node) { return nodes_[node].peer.get(); }
+  StoredState& disk(size_t node) { return nodes_[node].disk; }
   Time now() const { return now_; }
-  static std::string name(size_t seat) { return {static_cast<char>('a' + seat)}; }
+  static std::string name(size_t node) { return {static_cast<char>('a' + node)}; }
   // The rendezvous comes after the peers.
-  static Address address(size_t seat) { return Address::v4(1 + seat, 1); }
+  static Address address(size_t node) { return Address::v4(1 + node, 1); }
   void post(Datagram datagram) { in_flight_.push_back(std::move(datagram)); }
 
   // Sees each datagram before it arrives.
   std::function<void(Datagram&)> meddle;
 
  private:
-  struct Seat final : Driver {
+  struct Node final : Driver {
     void send(const Address& to, ByteView datagram, Cargo cargo) override;
     void write(DiskWrite write) override { writes.push_back(std::move(write)); }
     void read(const DiskRead& read) override { reads.push_back(read); }
@@ -64,7 +64,7 @@ class Room final : private RendezvousServer::Output, private keeper::Server::Out
   uint64_t ticks_ = 0;
   RendezvousServer server_{cheap_suite(), {}, *this};
   keeper::ModelServer keeper_{{.suite = &cheap_suite(), .secret = {2}, .entropy = {3}}, *this};
-  std::array<Seat, kPeers> seats_;
+  std::array<Node, kPeers> nodes_;
   std::vector<Datagram> in_flight_;
 };
 

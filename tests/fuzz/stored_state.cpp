@@ -13,12 +13,12 @@ LANTERNHALL_FUZZ(input) {
     room.peer(0)->submit(room.now(), {static_cast<RequestId>(kind), kind, Room::name(2), "hello"});
   }
   room.run(20);
-  const auto seat = input.ConsumeIntegralInRange<size_t>(0, Room::kPeers - 1);
-  StoredState& disk = room.disk(seat);
+  const auto node = input.ConsumeIntegralInRange<size_t>(0, Room::kPeers - 1);
+  StoredState& disk = room.disk(node);
   while (input.remaining_bytes() > 0) {
     const auto record = input.ConsumeIntegralInRange<size_t>(0, disk.records.size());
     Edit(input).apply(record < disk.records.size() ? disk.records[record] : disk.header);
   }
-  room.start(seat);
+  room.start(node);
   room.run(50);
 }

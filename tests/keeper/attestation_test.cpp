@@ -203,7 +203,7 @@ TEST_F(Attestation, TheOperatorsWordOutlastsARestart) {
   bed.restart(0);
   bed.restart(1, kLongAgo);
   ASSERT_TRUE(comes_to_serve(1) && comes_to_serve(0));
-  ASSERT_TRUE(bed.run_until([&] { return ada.client.office() == Office::kUnseated; }));
+  ASSERT_TRUE(bed.run_until([&] { return ada.client.office() == Office::kDeposed; }));
   ASSERT_TRUE(ada.reopen({Change::promote(ada.id())}));
 
   bed.restart(2);
@@ -310,6 +310,102 @@ TEST_F(Copies, DoNotAttestToEachOther) {
   bed.server(0).config().restore = true;
   bed.restart(0);
   EXPECT_TRUE(comes_to_serve(0) && comes_to_serve(1) && comes_to_serve(2));
+}
+
+// The copy remembers rows of its partners that they have lost, and made up for, since it was taken.
+class StaleCopy : public Copies {
+ protected:
+  void replace_both_other_disks_in_turn(Time disk_of) {
+    ASSERT_TRUE(ada.say("before the backup"));
+    bed.run_for(2s);
+    backup = bed.now;
+    for (const size_t server : {1, 2}) {
+      bed.restart(server, disk_of);
+      ASSERT_TRUE(comes_to_serve(server));
+      bed.run_for(2s);
+    }
+    ASSERT_TRUE(ada.say("after the backup"));
+  }
+  void expect_all_to_serve_after_restarting_together() {
+    for (const size_t server : {1, 2}) reboot(server);
+    start_on_copy(0, backup);
+    bed.run_for(3s);
+    EXPECT_TRUE(bed.serves(0) && bed.serves(1) && bed.serves(2));
+    EXPECT_THAT(inherited_without(1), ::testing::Contains("after the backup"));
+  }
+};
+
+TEST_F(StaleCopy, DoesNotDiscreditPartnersThatWereRefilled) {
+  replace_both_other_disks_in_turn(kLongAgo);
+  expect_all_to_serve_after_restarting_together();
+}
+
+TEST_F(StaleCopy, DoesNotDiscreditPartnersThatCaughtUpFromOldDisks) {
+  replace_both_other_disks_in_turn(backup);
+  expect_all_to_serve_after_restarting_together();
+}
+
+TEST_F(StaleCopy, DoesNotDiscreditPartnersWhoseLostRunsHadAWrongDate) {
+  for (const size_t server : {1, 2}) {
+    bed.server(server).shift_date(bed.now, 24h);
+    bed.restart(server);
+    ASSERT_TRUE(comes_to_serve(server));
+    bed.server(server).shift_date(bed.now, -24h);
+  }
+  replace_both_other_disks_in_turn(kLongAgo);
+  expect_all_to_serve_after_restarting_together();
+}
+
+TEST_F(StaleCopy, StillShowsThatItsPartnersAreOlderThanItself) {
+  replace_both_other_disks_in_turn(kLongAgo);
+  bed.run_for(2s);
+  const Time refilled = bed.now;
+  ASSERT_TRUE(ada.say("later"));
+  bed.run_for(2s);
+  backup = bed.now;
+  lose_all_after_a_line();
+  cut_between(1, 2);
+  start_on_copy(0, backup);
+  for (const size_t server : {1, 2}) bed.restart(server, refilled);
+  bed.run_for(1s);
+  bed.heal();
+  EXPECT_FALSE(any_serves());
+}
+
+// An operator who restores any one disk at a time, and waits for all three to serve in between.
+TEST_F(Copies, OneBadDiskAtATimeNeverStopsServersThatRestartTogether) {
+  std::array<std::vector<Time>, kMaxServers> backups;
+  Random& random = bed.random;
+  for (int round = 0; round < 150; ++round) {
+    ASSERT_TRUE(ada.say(std::to_string(round)));
+    bed.run_for(random.between(1s, 2s));
+    std::vector<size_t> struck{random.below(3)};
+    for (const size_t other : {(struck[0] + 1) % 3, (struck[0] + 2) % 3})
+      if (random.chance(0.6)) struck.insert(struck.begin() + random.below(struck.size()), other);
+    const size_t bad = struck[random.below(struck.size())];
+    bed.loss = random.chance(0.3) ? 0.1 : 0;
+    for (const size_t server : struck) {
+      backups[server].push_back(bed.now);
+      if (random.chance(0.3)) bed.server(server).server()->retire(bed.now);
+      bed.run_for(random.between({}, 500ms));
+      random.chance(0.3) ? bed.server(server).lose_power() : bed.server(server).stop();
+    }
+    for (const size_t server : struck) {
+      if (server == bad && random.chance(0.7)) {
+        start_on_copy(server, backups[server][random.below(backups[server].size())]);
+      } else {
+        bed.restart(server, server == bad ? kLongAgo : kNever);
+      }
+      bed.run_for(random.between({}, 1s));
+    }
+    ASSERT_TRUE(comes_to_serve(0) && comes_to_serve(1) && comes_to_serve(2)) << "round " << round;
+  }
+  const Texts acknowledged = ada.texts();
+  bed.loss = 0;
+  ada.is_up = false;
+  Member& heir = bed.add(9);
+  ASSERT_TRUE(heir.host());
+  EXPECT_EQ(heir.texts(), acknowledged);
 }
 
 TEST_F(Copies, NeedNoWordIfTheServersMoveInTurn) {

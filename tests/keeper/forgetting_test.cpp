@@ -65,7 +65,7 @@ TEST_F(Forgetting, AHostsReceiptExposesAnOldDiskBeforeAnyoneIsElected) {
   bo.is_up = true;
   ASSERT_TRUE(bed.run_until([&] { return cy.client.office() != Office::kStanding; }));
   EXPECT_EQ(cy.client.refusal(), Refusal::kMustReopen);
-  EXPECT_EQ(bo.client.office(), Office::kUnseated);
+  EXPECT_EQ(bo.client.office(), Office::kDeposed);
 }
 
 TEST_F(Forgetting, TheHostReopensWithAllThatItAcknowledged) {
@@ -87,7 +87,7 @@ TEST_F(Forgetting, EveryRecordLosesItsSeatAndCanStillBeRead) {
   ASSERT_TRUE(other.say("lost"));
   bed.restart(0, backup);
   bed.run_for(3s);
-  EXPECT_EQ(bo.client.office(), Office::kUnseated);
+  EXPECT_EQ(bo.client.office(), Office::kDeposed);
   EXPECT_THAT(kept(), ElementsAre("first", "joins", "one"));
   EXPECT_FALSE(cy.win(Purpose::kReopen));
   EXPECT_EQ(cy.client.refusal(), Refusal::kMayNotReopen);

@@ -43,7 +43,7 @@ TEST(Shards, OfALoneServerAllLearnThatOneHasForgotten) {
   exposed.restart(commons, true);
   exposed.bed.run_for(3s);
   other.bed.run_for(3s);
-  EXPECT_EQ(other.host->client.office(), Office::kUnseated);
+  EXPECT_EQ(other.host->client.office(), Office::kDeposed);
 }
 
 TEST(Shards, AreNotAttestedToOnceOneHasFoundTheDiskOld) {

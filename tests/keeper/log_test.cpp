@@ -104,7 +104,7 @@ TEST_P(Keeper, AnOldHostStoresNothingMoreAndIsToldSo) {
   ASSERT_TRUE(bo.host());
   ada.is_up = true;
   EXPECT_FALSE(ada.say("too late"));
-  EXPECT_EQ(ada.client.office(), Office::kUnseated);
+  EXPECT_EQ(ada.client.office(), Office::kDeposed);
   ASSERT_TRUE(bo.say("one"));
   Member& cy = bed.add(3);
   ASSERT_TRUE(cy.read());

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "core/base/rate_limit.h"
 #include "core/keeper/wire/channel.h"
 #include "keeper/three_servers.h"
@@ -139,7 +137,7 @@ TEST_F(ThreeServers, OneThatHasForgottenDoesNotUnseatTheHostByItself) {
   bed.run_for(10s);
   EXPECT_EQ(ada.client.office(), Office::kHosting);
   bed.restart(1, kLongAgo);
-  EXPECT_TRUE(bed.run_until([&] { return ada.client.office() == Office::kUnseated; }));
+  EXPECT_TRUE(bed.run_until([&] { return ada.client.office() == Office::kDeposed; }));
 }
 
 TEST_F(ThreeServers, AReadDoesNotEndAtANearOneThatLags) {
@@ -262,10 +260,58 @@ TEST_F(Fleet, SendsLittleMoreToServersThatAreBehind) {
   EXPECT_TRUE(all_is_stored_within(500ms));
 }
 
-TEST_F(Fleet, KnownIssueSendsLittleMoreOverALinkThatIsFull) {
+TEST_F(Fleet, SendsLittleMoreOverALinkThatIsFull) {
   limit_to(0.9);
-  const double load = sent_in(24s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(load, 1.4 * calm), "load");
+  EXPECT_LT(sent_in(24s), 1.4 * calm);
+  EXPECT_TRUE(all_is_stored_within(500ms));
+}
+
+class OverStreams : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(ada.create());
+    ASSERT_TRUE(ada.say("one"));
+    bed.run_for(100ms);
+    bed.tap = [this](const Address& from, const Address& /*to*/, ByteView /*datagram*/) {
+      sent += from == ada.address ? 1 : 0;
+      return from != ada.address || !is_broken;
+    };
+  }
+  ClientConfig config() {
+    ClientConfig made = bed.config_of(1);
+    made.has_streams = true;
+    return made;
+  }
+
+  Bed bed{3};
+  Member& ada = bed.add(config());
+  size_t sent = 0;
+  bool is_broken = false;
+};
+
+TEST_F(OverStreams, AWriteIsNotRepeatedToServersThatAreOnlySlow) {
+  for (const size_t server : {0, 1, 2}) bed.freeze(server, 400ms);
+  ada.append("two");
+  bed.run_for(400ms);
+  EXPECT_EQ(sent, 3U);
+  EXPECT_TRUE(bed.run_until([&] { return ada.client.stored() == ada.last(); }, 60ms));
+}
+
+TEST_F(OverStreams, AWriteThatTheServersDroppedIsRepeated) {
+  is_broken = true;
+  ada.append("two");
+  bed.run_for(10ms);
+  is_broken = false;
+  EXPECT_TRUE(bed.run_until([&] { return ada.client.stored() == ada.last(); }, 600ms));
+}
+
+TEST_F(OverStreams, AWriteIsRepeatedAsSoonAsTheyAreOpenAgain) {
+  is_broken = true;
+  ada.append("two");
+  bed.run_for(200ms);
+  is_broken = false;
+  for (const size_t server : {0, 1, 2}) ada.client.on_reconnected(Bed::address_of(server));
+  EXPECT_TRUE(bed.run_until([&] { return ada.client.stored() == ada.last(); }, 60ms));
 }
 
 }  // namespace

@@ -286,7 +286,7 @@ TEST_F(ThreeServers, TheLastSurvivorIsRestoredAndItsCallsAreReopened) {
   bed.server(0).config().restore = true;
   bed.restart(0);
   ASSERT_TRUE(comes_to_serve(1));
-  ASSERT_TRUE(bed.run_until([&] { return ada.client.office() == Office::kUnseated; }));
+  ASSERT_TRUE(bed.run_until([&] { return ada.client.office() == Office::kDeposed; }));
   ASSERT_TRUE(ada.reopen({Change::promote(ada.id())}));
 
   bed.restart(1, kLongAgo);

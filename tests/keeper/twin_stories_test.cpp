@@ -19,11 +19,13 @@ struct Twin {
     monday = bed.now;
   }
 
-  // Everyone has gone by then. It records every datagram from here on.
+  // Everyone has gone by then, and the machine has rebooted. It records every datagram from here
+  // on.
   void start_on_friday(Time disk_of) {
     founder.is_up = bo.is_up = cy.is_up = false;
     bed.run_for(monday + 20s - bed.now);
     bed.random = Random(2);
+    bed.server().lose_power();
     bed.restart(0, disk_of);
     bed.tap = [this](const Address& /*from*/, const Address& /*to*/, const Bytes& datagram) {
       heard.emplace_back(bed.now, datagram);

@@ -1,19 +1,24 @@
-"""The page picks its sentences by words of the call's reasons, so those must not be reworded."""
+"""The page words a reason by its cause, so each cause must reach it under its own name."""
 
 import re
+from pathlib import Path
 
-import pytest
-
-from harness.programs import ROOT
+from harness import ROOT
 
 
-@pytest.mark.cpu_bound
-def test_every_reason_that_the_page_looks_for_is_still_given() -> None:
-    wording = ROOT / "src/room/wording.cpp"
-    table = wording.read_text().split("kSentences =")[1].split("});")[0]
-    files = [path for path in (ROOT / "src").rglob("*.*")
-             if path.suffix in (".h", ".cpp") and path != wording]
-    sources = re.sub(r'"\s+"', "", "".join(path.read_text() for path in files))
-    sought = re.findall(r'\{"([^"]+)"', table)
-    assert len(sought) > 20
-    assert [words for words in sought if words not in sources] == []
+def members_of(enum: str, header: Path) -> list[str]:
+    body = header.read_text().split(f"enum class {enum} ")[1].split("};")[0]
+    return re.findall(r"^ +(k\w+),", body, re.MULTILINE)
+
+
+CAUSES = members_of("Cause", ROOT / "src/core/boundary/reason.h")
+
+
+def test_the_librarys_causes_are_the_cores_in_the_same_order() -> None:
+    assert members_of("CallCause", ROOT / "include/lanternhall/call.h") == CAUSES
+
+
+def test_every_cause_is_still_given_with_some_reason() -> None:
+    sources = "".join(file.read_text() for file in ROOT.glob("src/**/*.[ch]*"))
+    given = set(re.findall(r"(?:[{(]\s*|cause = )Cause::(k\w+)[,;]", sources))
+    assert given == set(CAUSES)

@@ -156,7 +156,7 @@ TEST(Finding, AFullServerIsPassedOverAndOtherwiseNamedAsTheCause) {
     Node& founder = mesh.add(kCone);
     Node& guest = mesh.add(kCone);
     mesh.run_for(6s);
-    EXPECT_THAT(std::string(guest.links().trouble()), testing::HasSubstr("rendezvous is full"));
+    EXPECT_THAT(guest.links().trouble().text, testing::HasSubstr("rendezvous is full"));
     mesh.set_server(roomy, true);
     EXPECT_TRUE(mesh.reaches(guest, founder, 4500ms));
     mesh.run_for(1min);
@@ -172,7 +172,7 @@ TEST(Finding, ANewcomerBlamesNoNatOnceTheInviteIsReplaced) {
   mesh.run_for(100ms);
   founder.links().replace_secret({2});
   mesh.run_for(4900ms);
-  EXPECT_THAT(std::string(phone.links().trouble()), testing::HasSubstr("invite was replaced"));
+  EXPECT_THAT(phone.links().trouble().text, testing::HasSubstr("invite was replaced"));
 }
 
 // Servers change places as each is found to be failing.

@@ -287,7 +287,7 @@ TEST(Paths, ASilentMemberLosesItsPathAndKeepsItsLastHeard) {
   const Time heard = a.contact(b)->last_heard;
   EXPECT_TRUE(mesh.run_until([&] { return !a.say(b, "there?"); }, 4s));
   EXPECT_EQ(a.contact(b)->last_heard, heard);
-  EXPECT_EQ(a.links().trouble(), "");
+  EXPECT_EQ(a.links().trouble().text, "");
 }
 
 TEST(Paths, ANewUplinkFigureReachesEveryone) {
@@ -308,12 +308,12 @@ TEST(Trouble, NamesTheCause) {
   Node& symmetric = mesh.add(kSymmetric);
   Node& stranger = mesh.add({.invite = {2}});
   mesh.run_for(5s);
-  EXPECT_THAT(symmetric.links().trouble(), HasSubstr("this peer is behind a symmetric NAT"));
-  EXPECT_THAT(mesh.nodes()[0].links().trouble(), HasSubstr("a member behind a symmetric NAT"));
-  EXPECT_THAT(stranger.links().trouble(), HasSubstr("knows no other member"));
+  EXPECT_THAT(symmetric.links().trouble().text, HasSubstr("this peer is behind a symmetric NAT"));
+  EXPECT_THAT(mesh.nodes()[0].links().trouble().text, HasSubstr("a member behind a symmetric NAT"));
+  EXPECT_THAT(stranger.links().trouble().text, HasSubstr("knows no other member"));
   mesh.loss = 1;
   mesh.run_for(5s);
-  EXPECT_THAT(stranger.links().trouble(), HasSubstr("nor the rendezvous answers"));
+  EXPECT_THAT(stranger.links().trouble().text, HasSubstr("nor the rendezvous answers"));
 }
 
 }  // namespace

@@ -28,7 +28,7 @@ std::string trouble_among(const Bytes& text, const Address& shown = Address::v4(
   Node& node = mesh.add();
   node.ban(real_suite().member_id(kKicked));
   mesh.run_for(5s);
-  return std::string(node.links().trouble());
+  return node.links().trouble().text;
 }
 
 TEST(Versions, APeerSaysWhoMustUpgrade) {

@@ -10,7 +10,7 @@
 
 namespace lanternhall::log_test {
 
-void Witness::applied(const Applied& event) {
+void Judge::applied(const Applied& event) {
   last_index_ = std::max(last_index_, event.index);
   if (history_.try_emplace(event.index, event).second && event.kind == EventKind::kChat) {
     EXPECT_TRUE(chats_.insert(event.text).second) << event.text << " had an outcome already";
@@ -21,25 +21,25 @@ void Witness::applied(const Applied& event) {
       << "two events at index " << event.index;
 }
 
-std::optional<uint64_t> Witness::arrival_of(const std::string& name) const {
+std::optional<uint64_t> Judge::arrival_of(const std::string& name) const {
   const auto join =
       std::ranges::find_if(history_, [&](const auto& one) { return one.second.from == name; });
   return join == history_.end() ? std::nullopt : std::optional(join->first);
 }
 
-void Witness::acked(const Request& request, const Acked& answer) {
+void Judge::acked(const Request& request, const Acked& answer) {
   if (!answer.index) return;
   const Applied& event = history_.at(*answer.index);
   EXPECT_TRUE(control::look_alike(event.target, request.target)) << event.target;
   EXPECT_EQ(event.text, request.text);
 }
 
-void Witness::refused(const Request& request) {
+void Judge::refused(const Request& request) {
   if (request.kind != RequestKind::kChat) return;
   EXPECT_TRUE(chats_.insert(request.text).second) << request.text << " was applied, yet refused";
 }
 
-void Witness::began(Term term, Time now) {
+void Judge::began(Term term, Time now) {
   EXPECT_TRUE(terms_.insert(term).second) << "two hosts in term " << term;
   last_began_ = now;
 }
@@ -114,7 +114,7 @@ bool Call::converged() const {
            return !node->running() ||
                   (node->told.may_vote && node->log().term() == leader->log().term() &&
                    leader->log().roster().find(node->id()) && !node->told.events.empty() &&
-                   node->told.events.back().index == witness.events() &&
+                   node->told.events.back().index == judge.events() &&
                    node->told.answers.size() == node->told.requests.size());
          });
 }
@@ -137,7 +137,7 @@ void Call::isolate(const Node& node) {
   isolated_ = &node;
 }
 
-void Call::transmit(const control::Seat& from, const control::Seat& to, ByteView message) {
+void Call::transmit(const control::RunId& from, const control::RunId& to, ByteView message) {
   ++datagrams;
   const Datagram datagram{node(from.member), node(to.member), message};
   const Duration held = hold ? hold(datagram) : Duration{};

@@ -10,7 +10,7 @@ namespace lanternhall::log_test {
 using control::MessageType;
 
 // Fails the running test as soon as the log breaks a promise.
-class Witness {
+class Judge {
  public:
   void applied(const Applied& event);
   // Nobody who is there may be owed the lines up to that one.
@@ -98,7 +98,7 @@ class Call {
   }
   bool reaches_keeper(const Node& node) const { return node.reaches_keeper && &node != isolated_; }
   // An empty message is the links' own greeting, by which runs learn of each other.
-  void transmit(const control::Seat& from, const control::Seat& to, ByteView message);
+  void transmit(const control::RunId& from, const control::RunId& to, ByteView message);
   uint64_t next_boot() { return ++boots_; }
 
   static constexpr Duration kLost = Duration::max();
@@ -110,10 +110,10 @@ class Call {
   Duration quickest_write = 1ms;
   Duration slowest_write = 10ms;
   KeeperMachine keeper{*this};
-  Witness witness;
+  Judge judge;
   // Unless this is set, a later history must agree with the first at every index.
   bool may_fork = false;
-  std::map<control::HistoryId, Witness> forks;
+  std::map<control::HistoryId, Judge> forks;
   size_t datagrams = 0;
 
  private:

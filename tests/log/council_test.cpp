@@ -45,7 +45,7 @@ TEST(Council, TheBackupRootBecomesTheHeirUnlessThatCostsTheSpread) {
   for (const uint32_t region : {1, 1, 1, 2, 2, 2, 3, 3, 3}) call.add({}, in_region(region));
   call.gather(0);
   const auto expect = [](Call& in, const Node& backup) {
-    in.host()->input([&](ControlLog& log) { log.expect_root(backup.id()); });
+    in.host()->input([&](ControlLog& log) { log.host_role().expect_root(backup.id()); });
     in.run_for(2s);
   };
   const Node& backup = **std::ranges::find_if(call.nodes(), [](const auto& node) {
@@ -180,14 +180,15 @@ TEST(Council, TheHostsRoleFollowsARootThatLasts) {
   Node& root = call.non_voter();
   const auto follow = [&](const Node& whom) {
     for (const auto& node : call.nodes()) {
-      node->input([&](ControlLog& log) { log.follow_root(whom.id(), control::kPatience); });
+      node->input(
+          [&](ControlLog& log) { log.host_role().follow_root(whom.id(), control::kPatience); });
     }
   };
   follow(root);
   call.run_for(500ms);
   follow(first);
   call.run_for(5s);
-  EXPECT_EQ(call.witness.hosts(), 1U);
+  EXPECT_EQ(call.judge.hosts(), 1U);
 
   follow(root);
   EXPECT_TRUE(call.run_until([&] { return call.host() == &root; }, 3s));
@@ -215,7 +216,7 @@ TEST(Council, ACutOffVoterDeposesNobody) {
   call.heal();
 
   EXPECT_TRUE(call.converges());
-  EXPECT_EQ(call.witness.hosts(), 1U);
+  EXPECT_EQ(call.judge.hosts(), 1U);
 }
 
 TEST(Council, ASleeperThatWasDroppedIsBackWithinASecondDespiteStaleHeartbeats) {
@@ -238,7 +239,7 @@ TEST(Council, HeavyLossAloneChangesNoHost) {
     call.gather(size);
     call.run_for(30min);
 
-    EXPECT_EQ(call.witness.hosts(), 1U) << size;
+    EXPECT_EQ(call.judge.hosts(), 1U) << size;
   }
 }
 
@@ -264,8 +265,8 @@ TEST(Council, AHostWhoseOnlyCompanionCrashesAcknowledgesOnlyWithTheKeeper) {
   const RequestId id = call[0].chat("anyone there?");
 
   EXPECT_FALSE(call.run_until([&] { return call[0].acked(id); }, 1min));
-  EXPECT_EQ(call[0].log().why_no_host(),
-            explain(control::Holdup{control::Obstacle::kKeeperIsSilent}));
+  EXPECT_EQ(call[0].log().trouble().why_no_host().text,
+            explain(control::Holdup{control::Obstacle::kKeeperIsSilent}).text);
   call.keeper.start();
   // A lone server first waits to be shown whether its disk is old.
   EXPECT_TRUE(call.run_until([&] { return call[0].acked(id); }, 4500ms));
@@ -396,7 +397,7 @@ TEST(Council, TooFewDisksElectNobodyWhateverTheRendezvousSays) {
   call.keeper.stop();
   for (size_t back = 0; back < 3; ++back) call[back].start();
   call.run_for(30s);
-  EXPECT_EQ(call.witness.hosts(), 1U);
+  EXPECT_EQ(call.judge.hosts(), 1U);
 
   call[3].start();
   EXPECT_TRUE(call.converges(6s));
@@ -416,11 +417,11 @@ TEST(Council, TwoDisksOfThreeDoNotResumeEvenIfEveryOtherMemberAgreesWithThem) {
   Call call;
   call.gather(4);
   Node& first = *call.host();
-  Node& witness = call.non_voter();
+  Node& onlooker = call.non_voter();
   Node& lost = call.heir();
   Node& forgetful = call.node(first.log().view().succession[1]);
   const StoredState earlier = forgetful.disk;
-  const auto stays = [&](const Node& node) { return &node == &first || &node == &witness; };
+  const auto stays = [&](const Node& node) { return &node == &first || &node == &onlooker; };
   call.lose([&](const Datagram& sent) { return stays(sent.from) != stays(sent.to); });
   const RequestId id = lost.chat("acknowledged");
   ASSERT_TRUE(call.run_until([&] { return lost.acked(id); }, control::kPatience + 850ms));
@@ -434,7 +435,7 @@ TEST(Council, TwoDisksOfThreeDoNotResumeEvenIfEveryOtherMemberAgreesWithThem) {
 
   lost.start();
   ASSERT_TRUE(call.converges(6s)) << call.describe();
-  EXPECT_THAT(witness.chats(), ElementsAre("acknowledged"));
+  EXPECT_THAT(onlooker.chats(), ElementsAre("acknowledged"));
 }
 
 TEST(StateFolder, DamageIsNamed) {

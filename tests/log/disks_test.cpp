@@ -34,7 +34,7 @@ TEST_P(BadDisks, NobodyClaimsAHostWhileEventsAreStuck) {
     EXPECT_FALSE(host.acked(line));
     for (const auto& node : stuck.nodes()) EXPECT_GE(node->hostless_for(), 5s) << node->name();
     if (size != 2) {
-      EXPECT_THAT(std::string(host.log().why_no_host()), HasSubstr("full or hung"));
+      EXPECT_THAT(host.log().trouble().why_no_host().text, HasSubstr("full or hung"));
     }
 
     for (const auto& node : stuck.nodes()) spoil(*node, false);
@@ -76,7 +76,7 @@ TEST(SlowDisks, ThatStillWriteCostNeitherTheHostNorASeat) {
     ASSERT_LT(call[4].hostless_for(), 5s);
   }
   EXPECT_TRUE(call.converges());
-  EXPECT_EQ(call.witness.hosts(), 1U);
+  EXPECT_EQ(call.judge.hosts(), 1U);
   EXPECT_EQ(call.voters().size(), 5U);
 }
 

@@ -54,7 +54,7 @@ TEST_P(FailedWrites, EntriesThatWereNeverCommittedAreNotServedFromTheDisk) {
   sleeper.start();
   call.run_for(10s);
   call.heal();
-  // The witness fails the test if the sleeper has another event at any index.
+  // The judge fails the test if the sleeper has another event at any index.
   EXPECT_TRUE(call.converges()) << call.describe();
 }
 

@@ -42,7 +42,7 @@ TEST_F(KnownBugs, AnOrderToTakeOverThatComesLateLosesNothing) {
 // etcd-io/etcd#15247 and WireGuard/wireguard-go#29
 TEST_F(KnownBugs, AWokenHostKnowsThatItIsNoneAndExpelsNobody) {
   Node& sleeper = *call.host();
-  const size_t events = call.witness.events();
+  const size_t events = call.judge.events();
   sleeper.pause_for(25s);
   call.run_for(25s - 1ms);
   EXPECT_TRUE(sleeper.log().view().hosting);
@@ -50,8 +50,8 @@ TEST_F(KnownBugs, AWokenHostKnowsThatItIsNoneAndExpelsNobody) {
   call.run_for(40s);
 
   EXPECT_TRUE(call.converged());
-  EXPECT_EQ(call.witness.events(), events);
-  EXPECT_EQ(call.witness.hosts(), 2U);
+  EXPECT_EQ(call.judge.events(), events);
+  EXPECT_EQ(call.judge.hosts(), 2U);
 }
 
 TEST(KnownBugsOfTwo, AWokenHostThatNobodyReplacedDoesNotTakeItsSleepForTheirSilence) {
@@ -71,7 +71,7 @@ TEST(KnownBugsOfTwo, AWokenHostThatNobodyReplacedDoesNotTakeItsSleepForTheirSile
   EXPECT_EQ(call[0].stored().council_position(), council + 1);
   EXPECT_TRUE(call[0].stored().council() == call[0].stored().seating_at(council).council);
   // Each leaves that one and joins the next, once.
-  EXPECT_EQ(call.witness.events(), 6U);
+  EXPECT_EQ(call.judge.events(), 6U);
   EXPECT_EQ(std::ranges::count(call[1].told.events, true, &Applied::after_meeting), 2);
 }
 
@@ -247,7 +247,7 @@ TEST(KnownBugsOfThree, AVoterWithAnEmptyDiskCannotElectOneThatMissedAnEvent) {
   wiped.disk = {};
   wiped.start();
   call.run_for(20s);
-  EXPECT_EQ(call.witness.hosts(), 1U);
+  EXPECT_EQ(call.judge.hosts(), 1U);
 
   call.heal();
   EXPECT_TRUE(call.converges());

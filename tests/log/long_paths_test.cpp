@@ -68,8 +68,8 @@ class LongPaths : public testing::Test {
   }
 
   bool new_host_within(Duration limit) {
-    const size_t hosts = call.witness.hosts();
-    return call.run_until([&] { return call.witness.hosts() > hosts; }, limit);
+    const size_t hosts = call.judge.hosts();
+    return call.run_until([&] { return call.judge.hosts() > hosts; }, limit);
   }
 
   Call call{1, {.round_trip = kRoundTrip}};
@@ -112,7 +112,8 @@ TEST(Elections, EndSoonThoughEveryVoterTakesItselfForTheRoot) {
     call.gather(3);
     call.host()->kill();
     for (const auto& node : call.nodes()) {
-      node->input([&](ControlLog& log) { log.follow_root(node->id(), control::kPatience); });
+      node->input(
+          [&](ControlLog& log) { log.host_role().follow_root(node->id(), control::kPatience); });
     }
 
     EXPECT_TRUE(call.run_until([&] { return call.host(); }, 3s + 25 * call.network.round_trip))
@@ -126,7 +127,8 @@ TEST(Elections, GoToTheActingRoot) {
   Node& root = call.node(call.host()->log().view().succession[3]);
   call.host()->kill();
   for (const auto& node : call.nodes()) {
-    node->input([&](ControlLog& log) { log.follow_root(root.id(), control::kPatience); });
+    node->input(
+        [&](ControlLog& log) { log.host_role().follow_root(root.id(), control::kPatience); });
   }
 
   EXPECT_TRUE(call.run_until([&] { return call.host() == &root; }, 1200ms));
@@ -235,7 +237,7 @@ TEST(LongWait, AVoterKnocksAsSoonAsItHearsOfALeader) {
     for (size_t back = 0; back < 3; ++back) call[back].start();
     call.run_for(30s);
     call[3].start();
-    ASSERT_TRUE(call.run_until([&] { return call.witness.hosts() == 2; }, 6s));
+    ASSERT_TRUE(call.run_until([&] { return call.judge.hosts() == 2; }, 6s));
     call.run_for(200ms);
 
     for (size_t back = 0; back < 4; ++back) {

@@ -43,6 +43,28 @@ class Moderation : public testing::Test {
   Call call;
 };
 
+// A member that comes back in an outage relays media, and the unban may never be committed.
+TEST_F(Moderation, AMemberThatRestartsInAnOutageKeepsABanWhoseUnbanIsNotCommitted) {
+  call.gather(5);
+  ASSERT_EQ(order(call[0], RequestKind::kKick, "m4"), "acked");
+  call.run_for(2s);
+  Node& voter = call.heir();
+  call.keeper.stop();
+  call.lose(
+      [](const Datagram& datagram) { return datagram.as<control::AppendReply>().has_value(); });
+  call[0].request(RequestKind::kUnban, "m4");
+  call.run_for(100ms);
+  call[0].kill();
+  const control::LogStore folder = voter.stored();
+  ASSERT_EQ(folder.entry_at(folder.last()).kind, control::EntryKind::kUnban);
+
+  voter.start();
+  ASSERT_TRUE(call.run_until([&] { return voter.log().view().is_present(); }, 6s));
+  call.run_for(1s);
+  ASSERT_EQ(call.host(), nullptr);
+  EXPECT_THAT(voter.told.banned, ElementsAre(call[4].id()));
+}
+
 class StandIn : public Moderation {};
 
 TEST_F(StandIn, KeepsOrderAmongGuestsAndCannotTouchTheOrganiser) {

@@ -36,9 +36,8 @@ Node::Node(Call& call, uint16_t number, std::string name, const Profile& profile
   self_.key = cheap_suite().signing_key(identity_of(number)).key;
 }
 
-Witness& Node::witness() const {
-  return call_.may_fork && told.history.value_or(0) != 0 ? call_.forks[*told.history]
-                                                         : call_.witness;
+Judge& Node::judge() const {
+  return call_.may_fork && told.history.value_or(0) != 0 ? call_.forks[*told.history] : call_.judge;
 }
 
 Time Node::local_time() const { return Time(scaled(call_.now().time_since_epoch(), clock_rate_)); }
@@ -142,14 +141,15 @@ void Node::pause_for(Duration duration) {
 bool Node::paused() const { return call_.now() < paused_until_; }
 
 bool Node::names_lost_disk() const {
-  return log_->why_no_host().find("state folder is empty or old") != std::string_view::npos;
+  return log_->trouble().why_no_host().text.find("state folder is empty or old") !=
+         std::string_view::npos;
 }
 
 void Node::hand_over_to(const Node& successor, Duration within) {
   const auto steer = [this](MemberId root) {
     input([root](ControlLog& log) {
-      log.follow_root(root, control::kPatience);
-      log.prepare_transfer(root);
+      log.host_role().follow_root(root, control::kPatience);
+      log.host_role().prepare_transfer(root);
     });
   };
   steer(successor.id());
@@ -177,7 +177,7 @@ std::string Node::describe() const {
   const control::LogStore stored = this->stored();
   out << "; on disk term " << stored.term() << ", log " << stored.end().term << ':' << stored.last()
       << ", council";
-  for (const control::Seat& seat : stored.council()) {
+  for (const control::RunId& seat : stored.council()) {
     if (seat == control::kKeepersSeat) continue;
     out << ' ' << call_.node(seat.member).name() << '/' << static_cast<uint64_t>(seat.boot);
   }
@@ -186,7 +186,7 @@ std::string Node::describe() const {
   return out.str();
 }
 
-void Node::receive(const control::Seat& from, BootId addressee, const Bytes& message) {
+void Node::receive(const control::RunId& from, BootId addressee, const Bytes& message) {
   input([this, from, addressee, message](ControlLog& log) {
     if (std::ranges::count(told.banned, from.member) > 0) return;
     const Contact* known = find(from.member);
@@ -281,20 +281,20 @@ void Node::notify(const Event& event) {
     EXPECT_EQ(applied->index, told.events[0].index + told.events.size() + told.withheld - 1);
     EXPECT_TRUE(!had_log_ || told.events[0].index <= newest_index_ + 1) << "an index was skipped";
     newest_index_ = std::max(newest_index_, applied->index);
-    witness().applied(*applied);
+    judge().applied(*applied);
   } else if (const auto* withheld = std::get_if<Forgotten>(&event)) {
     if (!withheld->by_reopening) {
-      EXPECT_LT(withheld->last, witness().arrival_of(name_).value_or(UINT64_MAX));
-      witness().withheld(withheld->last);
+      EXPECT_LT(withheld->last, judge().arrival_of(name_).value_or(UINT64_MAX));
+      judge().withheld(withheld->last);
     }
     told.withheld += told.events.empty() ? 0 : withheld->last + 1 - withheld->first;
     newest_index_ = std::max(newest_index_, withheld->last);
   } else if (const auto* acked = std::get_if<Acked>(&event)) {
     EXPECT_TRUE(told.answers.emplace(acked->request, *acked).second) << "answered twice";
-    witness().acked(told.requests.at(acked->request), *acked);
+    judge().acked(told.requests.at(acked->request), *acked);
   } else if (const auto* refused = std::get_if<Refused>(&event)) {
     EXPECT_TRUE(told.answers.emplace(refused->request, *refused).second) << "answered twice";
-    if (!refused->may_have_applied) witness().refused(told.requests.at(refused->request));
+    if (!refused->may_have_applied) judge().refused(told.requests.at(refused->request));
   } else if (const auto* history = std::get_if<HistoryBegan>(&event)) {
     if (call_.may_fork && !call_.forks.contains(history->id)) {
       for (const Applied& shared : told.events) call_.forks[history->id].applied(shared);
@@ -310,7 +310,7 @@ void Node::notify(const Event& event) {
 void Node::trace(const Trace& step) {
   if (step.kind == TraceKind::kMayVote) told.may_vote = true;
   if (step.kind == TraceKind::kElected) terms_led.insert(step.term);
-  if (step.kind == TraceKind::kHostBegan) witness().began(step.term, call_.now());
+  if (step.kind == TraceKind::kHostBegan) judge().began(step.term, call_.now());
 }
 
 Signature Node::sign(ByteView bytes) const {

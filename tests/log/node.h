@@ -10,7 +10,7 @@
 namespace lanternhall::log_test {
 
 class Call;
-class Witness;
+class Judge;
 
 // One machine of a Call: a disk, and at most one run of a ControlLog over a plain transport.
 class Node final : private Driver, private Transport {
@@ -25,7 +25,7 @@ class Node final : private Driver, private Transport {
   void input(const std::function<void(ControlLog&)>& action);
   void set_away(bool away);
   void pause_for(Duration duration);
-  void receive(const control::Seat& from, BootId addressee, const Bytes& message);
+  void receive(const control::RunId& from, BootId addressee, const Bytes& message);
 
   // What the tree does when it moves the root from this host, which is forgotten after `within`.
   void hand_over_to(const Node& successor, Duration within = 1s);
@@ -48,7 +48,7 @@ class Node final : private Driver, private Transport {
   const Transport& transport() const { return *this; }
   MemberId id() const { return self_.id; }
   uint16_t number() const { return number_; }
-  control::Seat run() const { return {self_.id, self_.boot}; }
+  control::RunId run() const { return {self_.id, self_.boot}; }
   const Profile& profile() const { return self_.profile; }
   const std::string& name() const { return name_; }
   // The chat messages that this run has applied.
@@ -83,7 +83,7 @@ class Node final : private Driver, private Transport {
   } told;
 
  private:
-  Witness& witness() const;
+  Judge& judge() const;
   Time local_time() const;
   void meet(const Node& other);
   void arm_timer();

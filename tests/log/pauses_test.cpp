@@ -18,10 +18,10 @@ TEST_P(FrozenHost, DoesNotSlowTheFailoverAfterItWakes) {
   call.run_for(5s);
   ASSERT_NE(call.host(), &frozen);
 
-  const size_t hosts = call.witness.hosts();
+  const size_t hosts = call.judge.hosts();
   call.host()->kill();
   EXPECT_TRUE(
-      call.run_until([&] { return call.witness.hosts() > hosts; }, control::kPatience + 450ms));
+      call.run_until([&] { return call.judge.hosts() > hosts; }, control::kPatience + 450ms));
 }
 
 INSTANTIATE_TEST_SUITE_P(Members, FrozenHost, testing::Values(3, 5, 6));

@@ -6,7 +6,7 @@
 namespace lanternhall::log_test {
 namespace {
 
-// Strikes one call with every kind of fault at once. The witness watches throughout.
+// Strikes one call with every kind of fault at once. The judge watches throughout.
 class Storm {
  public:
   Storm(uint64_t seed, bool strikes_keeper) : call_(seed), strikes_keeper_(strikes_keeper) {

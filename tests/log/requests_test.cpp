@@ -124,7 +124,7 @@ TEST_F(Requests, AKickedHostHandsOverFirst) {
   EXPECT_EQ(order(call[6], RequestKind::kKick, "m0"), "acked");
 
   EXPECT_EQ(call[0].log().join_status(), JoinStatus::kKicked);
-  EXPECT_EQ(call.witness.hosts(), 2U);
+  EXPECT_EQ(call.judge.hosts(), 2U);
 }
 
 TEST_F(Requests, AnOversizedMessageIsRefusedAndTheLargestIsNot) {

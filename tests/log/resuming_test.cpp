@@ -77,7 +77,7 @@ TEST(Resuming, AMemberThatWasLeftRunningWaitsForTheVotersHoweverLong) {
   call.run_for(2h);
   call[3].start();
   EXPECT_FALSE(says(call, call[4], "next meeting", 1min));
-  EXPECT_THAT(call[4].log().why_no_host(), waits_for("m0, m1 and m2"));
+  EXPECT_THAT(call[4].log().trouble().why_no_host().text, waits_for("m0, m1 and m2"));
 
   for (const size_t back : {0, 1}) call[back].start();
   EXPECT_TRUE(call.converges()) << call.describe();
@@ -102,7 +102,7 @@ TEST(Resuming, ANewcomerIsNoVoterAndLearnsWhomTheCallWaitsFor) {
   call[2].start();
   const Node& newcomer = call.add();
   EXPECT_FALSE(says(call, call[2], "in company", 1min));
-  EXPECT_THAT(newcomer.log().why_no_host(), waits_for("m0 and m1"));
+  EXPECT_THAT(newcomer.log().trouble().why_no_host().text, waits_for("m0 and m1"));
 
   for (const size_t back : {0, 1}) call[back].start();
   EXPECT_TRUE(call.converges()) << call.describe();
@@ -116,7 +116,7 @@ TEST(Resuming, AnEarlyLeaverNamesTheVotersOfTheKeepersLog) {
   for (const size_t back : {4, 1}) call[back].start();
   call.run_for(5s);
 
-  EXPECT_THAT(call[4].log().why_no_host(), waits_for("m0"));
+  EXPECT_THAT(call[4].log().trouble().why_no_host().text, waits_for("m0"));
 }
 
 TEST(Resuming, AFolderThatMissedManyMeetingsGetsEveryEventAndCanPassThemOn) {

@@ -39,7 +39,7 @@ TEST(Seats, FollowTheNumberOfMembersUpAndDown) {
     leave(call, call[size]);
     EXPECT_EQ(seats(call), expected[size - 1]) << size;
   }
-  EXPECT_EQ(call.witness.hosts(), 1U);
+  EXPECT_EQ(call.judge.hosts(), 1U);
 }
 
 TEST(Seats, TheGuestOfAPairOutlivesItsHost) {
@@ -309,6 +309,31 @@ TEST_F(LostMajority, ACouncilThatWasOnlyCutOffStopsOnceItHearsOfTheReopening) {
   for (const size_t cut : {1, 2, 3, 4})
     EXPECT_THAT(call[cut].told.join_refusal, HasSubstr("forked"));
   EXPECT_TRUE(says(call, call[0], "goes on"));
+}
+
+// The host must first fetch the earlier meeting's last entries, and then read them from its disk.
+TEST(Seats, AKeeperThatMissedAMeetingsEndCatchesUpFromAHostWhoJoinedLater) {
+  Call call;
+  call.gather(3);
+  call.keeper.stop();
+  ASSERT_TRUE(says(call, call[0], "missed by the keeper"));
+  kill_all(call);
+  for (const auto& node : call.nodes()) node->start();
+  ASSERT_TRUE(call.converges());
+  call.gather(5);
+  Node& late = call[4];
+  call.host()->hand_over_to(late);
+  ASSERT_TRUE(call.run_until([&] { return call.host() == &late; }, 5s)) << call.describe();
+  ASSERT_GT(late.stored().oldest(), 0U);
+
+  call.quickest_write = call.slowest_write = 200ms;
+  call.keeper.start();
+  call.run_for(10s);
+  for (size_t other = 0; other < 4; ++other) leave(call, call[other]);
+  EXPECT_TRUE(says(call, late, "with only the keeper")) << call.describe();
+  leave(call, late);
+  call[0].start();
+  EXPECT_TRUE(says(call, call[0], "next meeting")) << call.describe();
 }
 
 }  // namespace

@@ -28,9 +28,9 @@ class SecondDevices : public testing::Test {
   }
 
   void expect_a_wait_until_it_is_back_with(Node& node, StoredState disk) {
-    const size_t hosts = call.witness.hosts();
+    const size_t hosts = call.judge.hosts();
     call.run_for(1min);
-    ASSERT_EQ(call.witness.hosts(), hosts);
+    ASSERT_EQ(call.judge.hosts(), hosts);
     EXPECT_TRUE(call[0].names_lost_disk());
 
     change_device(node, std::move(disk));

@@ -112,7 +112,8 @@ TEST_F(Snapshots, AMemberWhoseEventsNobodyHasIsToldSoAndWaitsForThem) {
   call[1].start();
 
   call.run_for(1min);
-  EXPECT_THAT(call[1].log().why_no_host(), HasSubstr("nobody in the call still has the events"));
+  EXPECT_THAT(call[1].log().trouble().why_no_host().text,
+              HasSubstr("nobody in the call still has the events"));
   call.run_for(5min);
   EXPECT_THAT(call[1].chats(), testing::IsEmpty());
   EXPECT_FALSE(call[1].log().is_voter());
@@ -121,7 +122,7 @@ TEST_F(Snapshots, AMemberWhoseEventsNobodyHasIsToldSoAndWaitsForThem) {
   call[0].start();
   EXPECT_TRUE(call.converges(1min)) << call.describe();
   EXPECT_EQ(call[1].chats().size(), lines);
-  EXPECT_EQ(call[1].log().awaited(), "");
+  EXPECT_EQ(call[1].log().trouble().awaited().text, "");
 }
 
 TEST_F(Snapshots, KeepEveryReplacedSecret) {

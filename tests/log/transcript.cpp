@@ -24,7 +24,7 @@ struct Printer {
     out << " ]";
   }
   void put(MemberId member) { out << 'm' << static_cast<int64_t>(member) - 1; }
-  void put(const Seat& run) { put(run.member); }
+  void put(const RunId& run) { put(run.member); }
   template <class T>
   void put(const std::optional<T>& value) {
     if (value) put(*value);
@@ -96,8 +96,8 @@ std::string spell(ByteView message) {
       return "orders held";
     case MessageType::kSignedLine:
       return "signed line";
-    case MessageType::kWitness:
-      return "witness";
+    case MessageType::kTestimony:
+      return "testimony";
     case MessageType::kCanvass:
       return "canvass";
     case MessageType::kHoldings:

@@ -81,7 +81,7 @@ class OneHop : public testing::Test, private FeedGate, private PacketSink {
     Reader in(bytes);
     receiver.on_datagram(now, in.fixed<HopHeader>());
     while (in.remaining() > 0) {
-      const Entry entry = read_entry(in, now);
+      const Entry entry = read_entry(in, now - one_way);
       if (entry.type == EntryType::kParity) {
         decoder.on_parity(now, copy, entry.parity);
       } else if (copy.find(entry.packet.number, Stage::kHeld) == nullptr) {
@@ -140,6 +140,35 @@ TEST_F(OneHop, AHoleFromAnEarlierHopIsFilledWithASpare) {
 
   const auto holds_video = [](const Recorder::Sent& sent) { return sent.body.size() > 900; };
   EXPECT_GE(std::ranges::count_if(parent.sent, holds_video), 2);
+}
+
+TEST_F(OneHop, AFrameThatIsOfferedAgainAfterSurplusParityNeedsNoSpares) {
+  loss = 0.2;
+  run(5s);
+  fall_silent();
+  loss = 0;
+  // An unfinished frame keeps the next one in the sender's memory.
+  outlet.send_to_all(Direction::kFeed, source,
+                     put(source, now, next++, Mark(0, false, true, false), 900));
+  outlet.flush();
+  std::vector<const Stream::Slot*> frame;
+  for (uint8_t index = 0; index < kPacketsPerFrame; ++index) {
+    const Mark mark(index, false, index == 0, index + 1 == kPacketsPerFrame);
+    frame.push_back(&put(source, now - 300ms, next++, mark, 900));
+    outlet.send_to_all(Direction::kFeed, source, *frame.back());
+  }
+  outlet.flush();
+  const size_t rebuilt_before = rebuilt;
+  ASSERT_GE(parent.sent.size(), 1 + kPacketsPerFrame + 2);  // with two rows of parity
+  parent.sent.erase(parent.sent.begin() + 1);
+  run(80ms);
+
+  hop.sender.drop_video();
+  for (const Stream::Slot* slot : frame) outlet.offer(hop, source, *slot);
+  outlet.flush();
+
+  EXPECT_EQ(rebuilt, rebuilt_before + 1);
+  EXPECT_EQ(parent.sent.size(), 0U);
 }
 
 TEST_F(OneHop, ReorderingIsNotTakenForLoss) {

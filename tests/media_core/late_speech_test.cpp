@@ -7,11 +7,15 @@ namespace {
 
 class LateSpeechTest : public testing::Test {
  protected:
-  void hear(Duration age, Duration span, bool is_queued = false) {
+  void hear(Duration age, Duration span, bool is_far = true) {
     for (const Time end = now + span; now < end; now += 100ms) {
-      speech.on_heard(age);
-      speech.review(now, {}, is_queued);
+      speech.on_heard({age});
+      speech.review(now, true, [&](MemberId) { return is_far; });
     }
+  }
+  void hear_nothing(Duration span, bool is_fed) {
+    for (const Time end = now + span; now < end; now += 100ms)
+      speech.review(now, is_fed, [](MemberId) { return false; });
   }
   bool is_stale() const { return speech.since(now) != kNever; }
 
@@ -27,15 +31,31 @@ TEST_F(LateSpeechTest, EndsOnAPathThatIsNeverInTime) {
   EXPECT_FALSE(is_stale());
 }
 
-TEST_F(LateSpeechTest, IsUnderASecondOldOnlyBehindAQueue) {
+TEST_F(LateSpeechTest, IsUnderASecondOldOnlyWhereTheSpeakerIsNotFar) {
   hear(100ms, 1s);
   const Time last_in_time = now;
   hear(600ms, 3s);
   EXPECT_FALSE(is_stale());
-  hear(600ms, 3s, true);
+  hear(600ms, 3s, false);
   EXPECT_LE(speech.since(now), last_in_time);
-  hear(300ms, 4s, true);
+  hear(300ms, 4s, false);
   EXPECT_FALSE(is_stale());
+}
+
+TEST_F(LateSpeechTest, DatesFromBeforeATimeWithoutAFeed) {
+  hear(100ms, 1s);
+  const Time last_in_time = now;
+  hear_nothing(4s, false);
+  hear(600ms, 100ms, false);
+  EXPECT_LE(speech.since(now), last_in_time);
+}
+
+TEST_F(LateSpeechTest, DatesFromTheEndOfASilence) {
+  hear(100ms, 1s);
+  hear_nothing(10s, true);
+  const Time spoke_at = now - 600ms;
+  hear(600ms, 3s, false);
+  EXPECT_EQ(speech.since(now), spoke_at);
 }
 
 TEST_F(LateSpeechTest, OutlastsRoughAgesOfUnderASecond) {

@@ -53,6 +53,7 @@ tests:
       - {series: 'lanternhall_rendezvous_keeper_shed_total', values: 0x5 0+600x60}
       - {series: 'lanternhall_rendezvous_shed_total', values: 0x66}
       - {series: 'lanternhall_rendezvous_http_refused_total', values: 0x66}
+      - {series: 'lanternhall_rendezvous_http_shed_total', values: 0x66}
     interval: 1m
     promql_expr_test:
       - {expr: ALERTS, eval_time: 4m}

@@ -163,7 +163,8 @@ def test_a_group_is_added_and_a_server_moves_while_meetings_go_on(site: Site) ->
     load.wait()
     *seconds, verdict = map(json.loads, (site.folder / "load").read_text().splitlines())
     assert verdict["acknowledged"] > 500
-    assert verdict["lost"] == verdict["conflicts"] == verdict["unanswered"] == 0
+    assert verdict["lost"] == verdict["unread"] == verdict["conflicts"] == 0
+    assert verdict["unanswered"] == 0
     longest = {name: max(ms for second in seconds for ms in second["times_ms"].get(name, []))
                for name in ("write", "join")}
     lag = max(second["lag_ms"] for second in seconds)

@@ -36,6 +36,7 @@ class Process:
         self._child = child
         self._answers: dict[str, Json] = {}
         self._requests = 0
+        self._owes_devices = False
         self._reader = asyncio.create_task(self._read(stderr))
 
     def last(self, event: str, field: str) -> Any:
@@ -84,6 +85,15 @@ class Process:
         self._record.write("metrics", run=self.run,
                            values={name: float(value) for name, value in samples})
 
+    def _keep_devices_on(self, line: Json) -> None:
+        """As a program does that means to be heard again after a mute or an absence."""
+        all_went_off = line["event"] == "microphone_off" and line["all_devices"]
+        # After an absence it refuses requests until it is back, which may be in its next run.
+        self._owes_devices |= all_went_off or "is still switched off" in line.get("why", "")
+        if self._owes_devices and (all_went_off and line["by"] or line.get("state") == "connected"):
+            self._owes_devices = False
+            self.request("devices", microphone=True, camera=True, screen=True)
+
     async def _read(self, stderr: Path) -> None:
         assert self._child.stdin and self._child.stdout
         async for text in self._child.stdout:
@@ -96,9 +106,7 @@ class Process:
             if line["event"] == "stats":  # The roster would be most of a large call's record.
                 line = {key: value for key, value in line.items() if key != "members"}
             self._record.write("event", run=self.run, line=line)
-            if line["event"] == "microphone_off" and line["by"] and line["all_devices"]:
-                # As a program does that means to be heard again at its unmute.
-                self.request("devices", microphone=True, camera=True, screen=True)
+            self._keep_devices_on(line)
             if line["event"] in ("acked", "refused"):
                 self._answers[line["request"]] = line
                 self.unanswered.discard(line["request"])

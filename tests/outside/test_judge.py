@@ -92,10 +92,10 @@ def unheeded_mute(*late: int) -> Plant:
     return plant
 
 
-def overtaken(text: str) -> Plant:
-    """Ada's mute is applied before a line that she wrote just before it."""
-    return add(entry("request", 11.9, run=ADA, line={"do": "chat", "request": "r", "text": text}),
-               event(12.1, ADA, "acked", request="r", index=7))
+def overtaken(acked_at: float) -> Plant:
+    """Ada's mute, which she asks for at 11.99, is applied before a line that she wrote earlier."""
+    return add(entry("request", 11.9, run=ADA, line={"do": "chat", "request": "r", "text": "x"}),
+               event(acked_at, ADA, "acked", request="r", index=7))
 
 
 def delay_audio(seconds: float) -> Plant:
@@ -156,6 +156,8 @@ PLANTED: dict[str, dict[str, Plant]] = {
     "one_order": {"fork": change({"text": "other"}, event="applied", run=DI, index=5)},
     "no_gaps": {
         "skip": drop(event="applied", run=DI, index=5),
+        "forgotten after its join": change({"event": "forgotten", "first": 5, "last": 5},
+                                           event="applied", run=DI, index=5),
         "skip over a restart": drop(event="applied", run=CY_AGAIN, index=11),
         "an empty folder starts after its join": both(
             change({"state": "empty"}, type="started", run=CY_AGAIN),
@@ -178,9 +180,12 @@ PLANTED: dict[str, dict[str, Plant]] = {
         "two": add(event(3, BO, "acked", request="at 2.0", index=5)),
     },
     "senders_order": {"swapped": change({"index": 7}, event="acked", index=5),
-                      "an order passes a short line": overtaken("short")},
+                      "an order passes an acknowledged line": overtaken(11.95)},
     "membership": {
         "false death": drop(type="signal", run=CY),
+        "a meeting ends though its members are connected": lambda record: change(
+            {"begins_meeting": True}, event="applied", kind="join")(
+            drop(type="signal", run=CY)(record)),
         "lost leave": drop(event="applied", kind="leave"),
         "lost join": drop(event="applied", index=2),
     },
@@ -406,8 +411,8 @@ def test_only_a_part_that_is_heard_may_learn_what_the_majority_settled(
     assert bool(tally.broken) == broken
 
 
-def test_an_order_may_pass_a_kilobyte_of_chat() -> None:
-    assert not verdict(sample_record(), "senders_order", overtaken("x" * 1000)).broken
+def test_an_order_may_pass_chat_that_waits() -> None:
+    assert not verdict(sample_record(), "senders_order", overtaken(12.1)).broken
 
 
 def test_a_held_leave_may_be_applied_after_the_member_is_connected() -> None:

@@ -139,6 +139,7 @@ FAULTS: list[tuple[str, Json]] = [
     ("minutes_recount", {"recount": RIGHT["recount"] | {"altered_code": 0}}),
     ("calls_stay_in_their_groups", {"census": census(12, "this", "")}),
     ("calls_stay_in_their_groups", {"census": census(12, "this", "c0 c1")}),
+    ("calls_stay_in_their_groups", {"more": census(12, "this", "") | {"group": 1, "refusal": "1"}}),
     ("finalising_waits_for_all", {"finalised": finalise(13, 0, "next", "this")}),
     ("finalising_waits_for_all", {"finalised": finalise(13, 0, "next", "next", struck="s")}),
     ("finalising_waits_for_all", {"too soon": finalise(10, 1, "next", "next")}),

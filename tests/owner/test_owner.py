@@ -151,6 +151,25 @@ def test_the_owner_reopens_a_call_after_a_restore(call: Call, backend: Backend) 
     connected(sign_in(call, backend, "bo", "u2"))
 
 
+def test_an_owner_who_has_never_joined_is_not_told_that_her_key_is_wrong(call: Call) -> None:
+    key = call.folder / "owner.key"
+    founder = connected(call.add(owner=key))
+    founder.request("door", to="lobby").acked()
+
+    def order(*words: str) -> tuple[int, str]:
+        return run("order", *words, "--owner", key, "--invite", call.invite, network=call.network)
+
+    assert "has never been in the call" in order("end")[1]
+
+    founder.request("door", to="open").acked()
+    founder.run.process.kill()
+    call.rendezvous.kill()
+    [folder] = [file.parent for file in call.folder.rglob("keeper.db")]
+    assert run("rendezvous", "--listen=127.0.0.1:0", "--state-dir", folder, "--restore")[0] == 0
+    call.rendezvous.launch()
+    assert "no join of the owner" in order("reopen", "force")[1]
+
+
 def test_a_service_resumes_after_an_index_and_marks_where_live_begins(call: Call) -> None:
     [ada] = call.gather(1)
     bot = connected(call.add("bot", service=True))

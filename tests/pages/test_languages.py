@@ -56,6 +56,7 @@ def test_each_member_reads_the_meeting_in_their_own_language(call: TabCall) -> N
     all_see([ada, bo], "#log .chat .text", "Leave")
     all_see([bo], "#log .mute", "ada silenció a bo")
     all_see([bo], "#muted", "Un moderador te ha silenciado")
+    all_see([bo], "#log .meeting", " de 20")  # The date too, in an English browser.
     press(ada, "#open-quality")
     until(lambda: ada.texts("#figures dt"), "the figures")
     assert ada.evaluate("document.documentElement.lang + document.dir") == "arrtl"

@@ -208,7 +208,11 @@ def test_a_guest_comes_first_to_a_call_that_was_reopened_under_a_new_key(call: C
     shutil.rmtree(call.folder / "rendezvous.state")
     call.rendezvous.launch()
     host.wait_for("state", needs_reopening=True)
-    host.request("reopen").acked()
+    asked = host.request("reopen")
+    # A server with a new key cannot say whether the guest came back and hosted.
+    host.wait_for("state", reopening_waits_for=[guest.name])
+    host.request("reopen", force=True).acked()
+    asked.acked()
     host.request("chat", text="missed").acked()
     host.stop()
     host.run.process.wait()

@@ -9,9 +9,12 @@ from harness import Call, wait_until
 
 @pytest.mark.council("members")
 def test_the_reason_for_disconnected_follows_its_cause(call: Call) -> None:
-    ada, bo = call.gather(2)
+    """Two of three voters die, since whoever is left of two would go on once the server is back."""
+    ada, bo, cy = call.gather(3)
+    call.wait_for_voters(3)
     call.rendezvous.kill()
     ada.kill()
+    cy.kill()
     assert "nor the rendezvous" in bo.wait_for("state", state="disconnected")["why"]
 
     call.rendezvous.launch()

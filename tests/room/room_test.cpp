@@ -148,7 +148,8 @@ TEST_F(RoomTest, ALineWaitsUntilItsFateIsKnownAndComesBackIfRefused) {
   chat("two");
   EXPECT_EQ(view()["waiting"], (json{"one", "two"}));
   room.on_event({.type = Type::kAcked, .request = 1});
-  room.on_event({.type = Type::kRefused, .text = "too long", .request = 2});
+  room.on_event(
+      {.type = Type::kRefused, .text = "too long", .request = 2, .cause = CallCause::kOtherPlain});
   EXPECT_THAT(view()["waiting"], IsEmpty());
   EXPECT_THAT(kinds_of_lines(), ElementsAre("unsent"));
   EXPECT_EQ(view()["lines"][0]["text"], "two");
@@ -281,15 +282,18 @@ TEST_F(RoomTest, TheFirstEndingSaysWhy) {
 }
 
 TEST_F(RoomTest, ANoticeIsOnePlainSentenceAndKeepsTheCallsOwnReason) {
-  for (const auto& [why, notice] : std::map<std::string, std::string_view>{
-           {"a majority of the call's voters cannot be reached", kCutOff},
-           {"it broke. Use `reopen`", kCutOff},
-           {"the rendezvous is full, so wait",
+  using enum CallCause;
+  for (const auto& [cause, why, notice] :
+       std::vector<std::tuple<CallCause, std::string, std::string_view>>{
+           {kOther, "a majority of the call's voters cannot be reached", kCutOff},
+           {kOther, "it broke. Use `reopen`", kCutOff},
+           {kOther, "cannot read /home/ada/the name is taken", kCutOff},
+           {kServerFull, "the rendezvous is full, so wait",
             "The meeting's server is full, so nobody can join just now."},
-           {"the call is full", "The call is full."},
-           {"it is locked. Ask a moderator", "It is locked, so ask a moderator."},
-           {"", ""}}) {
-    room.on_event({.type = Type::kState, .text = why});
+           {kOtherPlain, "the call is full", "The call is full."},
+           {kKeptOut, "it is locked. Ask a moderator", "It is locked, so ask a moderator."},
+           {kOther, "", ""}}) {
+    room.on_event({.type = Type::kState, .text = why, .cause = cause});
     EXPECT_EQ(view()["notice"], std::string(notice));
     EXPECT_EQ(view()["why"], why);
   }

@@ -6,10 +6,10 @@
 namespace lanternhall::scenario {
 
 inline constexpr size_t kPayload = 972;  // 1,000 bytes on the wire
-inline constexpr Seat kSubject = 0;
-inline constexpr Seat kWitness = 1;
-inline constexpr Seat kBystander = 2;
-inline constexpr Seat kHousemate = 3;
+inline constexpr NodeId kSubject = 0;
+inline constexpr NodeId kOnlooker = 1;
+inline constexpr NodeId kBystander = 2;
+inline constexpr NodeId kHousemate = 3;
 
 // One member on the link under test, and two on perfect links, 10 ms away.
 class Bench {
@@ -38,8 +38,10 @@ class Bench {
     }
     return delays;
   }
-  std::vector<Duration> send(Seat from, Seat to) { return send(from, network.socket_address(to)); }
-  bool passes(Seat from, const auto& to) { return !send(from, to).empty(); }
+  std::vector<Duration> send(NodeId from, NodeId to) {
+    return send(from, network.socket_address(to));
+  }
+  bool passes(NodeId from, const auto& to) { return !send(from, to).empty(); }
 
   struct Tally {
     double loss = 0;
@@ -48,7 +50,7 @@ class Bench {
     Duration slowest{};
   };
 
-  Tally stream(Seat from, Seat to, Duration interval, int count) {
+  Tally stream(NodeId from, NodeId to, Duration interval, int count) {
     Tally tally;
     int lost = 0;
     int bursts = 0;

@@ -20,19 +20,19 @@ Packets play(Rehearsal& call, double until_s) {
   return std::span(call.run_to(until_s).packets()).subspan(before);
 }
 
-std::vector<check::Stamp> frames_of(Packets packets, Seat seat, uint8_t layer) {
+std::vector<check::Stamp> frames_of(Packets packets, NodeId node, uint8_t layer) {
   std::vector<check::Stamp> frames;
   for (const auto& [stamp, bytes] : packets) {
     const bool begins_frame = stamp.kind == MediaKind::kVideo && stamp.part == 0;
-    if (begins_frame && stamp.speaker == seat && stamp.layer == layer) frames.push_back(stamp);
+    if (begins_frame && stamp.speaker == node && stamp.layer == layer) frames.push_back(stamp);
   }
   return frames;
 }
 
-double kilobits(Packets packets, Seat seat, uint8_t layer, bool with_droppable = true) {
+double kilobits(Packets packets, NodeId node, uint8_t layer, bool with_droppable = true) {
   double sum = 0;
   for (const auto& [stamp, bytes] : packets) {
-    if (stamp.kind != MediaKind::kVideo || stamp.speaker != seat || stamp.layer != layer) continue;
+    if (stamp.kind != MediaKind::kVideo || stamp.speaker != node || stamp.layer != layer) continue;
     if (with_droppable || !stamp.is_droppable()) sum += static_cast<double>(bytes) / 125;
   }
   return sum;
@@ -41,28 +41,28 @@ double kilobits(Packets packets, Seat seat, uint8_t layer, bool with_droppable =
 TEST(Cameras, AreAlwaysOnAndSilentWithoutAFloor) {
   Rehearsal call(gallery("cameras = 100"));
   const Packets sent = play(call, 30);
-  std::map<Seat, int> audio;
+  std::map<NodeId, int> audio;
   for (const auto& [stamp, bytes] : sent) {
     EXPECT_EQ(stamp.floor == 0, stamp.speaker == 1);
     audio[stamp.speaker] += stamp.kind == MediaKind::kAudio;
   }
-  for (Seat seat = 0; seat < 8; ++seat) {
-    EXPECT_EQ(audio[seat], seat == 1 ? 1500 : 75);
-    EXPECT_NEAR(kilobits(sent, seat, 0) / 30, 120, 0.5);
-    EXPECT_NEAR(kilobits(sent, seat, 2) / 30, 1400, 1);
-    EXPECT_NEAR(kilobits(sent, seat, 1, false) / 30, 0.6 * 450, 1);
+  for (NodeId node = 0; node < 8; ++node) {
+    EXPECT_EQ(audio[node], node == 1 ? 1500 : 75);
+    EXPECT_NEAR(kilobits(sent, node, 0) / 30, 120, 0.5);
+    EXPECT_NEAR(kilobits(sent, node, 2) / 30, 1400, 1);
+    EXPECT_NEAR(kilobits(sent, node, 1, false) / 30, 0.6 * 450, 1);
   }
 }
 
 TEST(Cameras, KeepTheFloorsWhileAnyIsLeft) {
   Rehearsal call(gallery("cameras = 3\nspeaker_change_s = 1"));
-  const std::vector<Seat> cameras = call.plan().cameras();
+  const std::vector<NodeId> cameras = call.plan().cameras();
   ASSERT_EQ(cameras.size(), 3U);
-  const std::vector<Seat> holders = call.run_to(60).seats("floor");
-  const std::set<Seat> after_the_host(std::ranges::find(holders, 1) + 1, holders.end());
+  const std::vector<NodeId> holders = call.run_to(60).nodes("floor");
+  const std::set<NodeId> after_the_host(std::ranges::find(holders, 1) + 1, holders.end());
   EXPECT_THAT(after_the_host, testing::ElementsAreArray(cameras));
 
-  for (const Seat seat : cameras) call.notify(seat, StateChanged{PeerState::kLeft});
+  for (const NodeId node : cameras) call.notify(node, StateChanged{PeerState::kLeft});
   const Packets later = play(call, 60.5);
   ASSERT_FALSE(call.plan().has_camera(call.holder(0)));
   EXPECT_FALSE(frames_of(later, call.holder(0), 2).empty());
@@ -87,13 +87,13 @@ TEST(Cameras, FollowAdviceAfterAFifthOfASecondAndNoLowerThanHalf) {
 
 TEST(Cameras, ANewcomerIsAsLikelyToHaveOneAsAFounder) {
   Rehearsal call(gallery("cameras = 4", "[[events]]\nat_s = 1\ndo = 'join'\ncount = 60"));
-  const Seat founders = call.plan().founders();
+  const NodeId founders = call.plan().founders();
   call.run_to(2);
   const Packets sent = play(call, 3);
   int cameras = 0;
-  for (Seat seat = founders; seat < founders + 60; ++seat) {
-    EXPECT_EQ(frames_of(sent, seat, 0).size(), call.plan().has_camera(seat) ? 30U : 0U) << seat;
-    cameras += call.plan().has_camera(seat) ? 1 : 0;
+  for (NodeId node = founders; node < founders + 60; ++node) {
+    EXPECT_EQ(frames_of(sent, node, 0).size(), call.plan().has_camera(node) ? 30U : 0U) << node;
+    cameras += call.plan().has_camera(node) ? 1 : 0;
   }
   EXPECT_NEAR(cameras, 60. * 4 / founders, 10);
 }
@@ -119,14 +119,14 @@ TEST(Cameras, ARestartedOneBeginsWithAKeyframeAndNoAdvice) {
 TEST(Cameras, EachMemberPinsOthersOfItsOwnChoosing) {
   const Scenario scenario = gallery("cameras = 5\ntiles = 4\npins = 2").parsed();
   const CallPlan plan(scenario, {});
-  std::set<std::vector<Seat>> choices;
-  for (Seat seat = 0; seat < 10; ++seat) {
-    const std::vector<Seat> pins = plan.truth(seat, {}, {}).pins;
+  std::set<std::vector<NodeId>> choices;
+  for (NodeId node = 0; node < 10; ++node) {
+    const std::vector<NodeId> pins = plan.truth(node, {}, {}).pins;
     ASSERT_EQ(pins.size(), 2U);
     EXPECT_THAT(pins, testing::IsSubsetOf(plan.cameras()));
-    EXPECT_EQ(std::ranges::count(pins, seat), 0);
-    EXPECT_EQ(plan.watching(seat).tiles, 4U);
-    EXPECT_EQ(plan.watching(seat).pins.at(0), plan.draw_member(pins[0]).name);
+    EXPECT_EQ(std::ranges::count(pins, node), 0);
+    EXPECT_EQ(plan.watching(node).tiles, 4U);
+    EXPECT_EQ(plan.watching(node).pins.at(0), plan.draw_member(pins[0]).name);
     choices.insert(pins);
   }
   EXPECT_GT(choices.size(), 3U);

@@ -15,7 +15,7 @@ TEST(Plan, MembersFollowTheWeightsAndRanges) {
               .size = "[6, 9]"}
           .parsed();
   constexpr int kCalls = 8000;
-  std::map<Seat, int> sizes;
+  std::map<NodeId, int> sizes;
   double small_home = 0;
   double at_home = 0;
   double first_link = 0;
@@ -32,7 +32,7 @@ TEST(Plan, MembersFollowTheWeightsAndRanges) {
     ASSERT_NEAR(plan.draw_member(3, 0).claimed_kbps, 1000, 500);
   }
   EXPECT_THAT(sizes, testing::SizeIs(4));
-  for (Seat size = 6; size <= 9; ++size) EXPECT_NEAR(sizes[size], kCalls / 4.0, 150);
+  for (NodeId size = 6; size <= 9; ++size) EXPECT_NEAR(sizes[size], kCalls / 4.0, 150);
   EXPECT_NEAR(small_home / kCalls, 0.2, 0.02);
   EXPECT_NEAR(at_home / kCalls, 0.6, 0.02);
   EXPECT_NEAR(first_link / kCalls, 0.25, 0.02);
@@ -73,22 +73,22 @@ TEST(Routine, ChatOrdersAndChurnComeAtTheirRates) {
   EXPECT_NEAR(requests[RequestKind::kChat], 1000, 100);
   EXPECT_NEAR(requests[RequestKind::kMute], 900, 100);
   EXPECT_NEAR(requests[RequestKind::kKick], 100, 30);
-  EXPECT_NEAR(call.seats("add").size(), 100, 30);
-  EXPECT_NEAR(call.seats("leave").size(), 40, 20);
+  EXPECT_NEAR(call.nodes("add").size(), 100, 30);
+  EXPECT_NEAR(call.nodes("leave").size(), 40, 20);
 
   Rehearsal crashing({.group = "video_kbps = 0\ncrashes_per_min = 4", .size = "100"});
-  EXPECT_NEAR(crashing.run_to(600).seats("stop").size(), 40, 20);
+  EXPECT_NEAR(crashing.run_to(600).nodes("stop").size(), 40, 20);
 }
 
 TEST(Floors, PassAtTheirMeanTimeAndNeverToAnotherSpeaker) {
   Rehearsal call({.group = "video_kbps = 0\nspeakers = 2\nspeaker_change_s = 4"});
   call.run_to(0);
-  for (Seat seat = 0; seat < 8; ++seat) call.notify(seat, StateChanged{PeerState::kConnected});
+  for (NodeId node = 0; node < 8; ++node) call.notify(node, StateChanged{PeerState::kConnected});
   for (int second = 1; second <= 600; ++second) {
     call.run_to(second);
     ASSERT_NE(call.holder(0), call.holder(1));
   }
-  EXPECT_NEAR(call.seats("floor").size(), 300, 50);
+  EXPECT_NEAR(call.nodes("floor").size(), 300, 50);
 }
 
 TEST(Speaker, SendsItsBitratesInPacketsOfTheStatedSizes) {
@@ -136,10 +136,10 @@ TEST(Plan, HouseholdsFillInTurnAndShareARegion) {
                       "[[events]]\nat_s = 1\ndo = 'join'\ncount = 4"});
   const Cast& cast = call.run_to(2).cast();
   ASSERT_EQ(cast.size(), 12);
-  for (Seat seat = 0; seat < cast.size(); ++seat) {
-    const Seat first = seat - seat % 3;
-    EXPECT_EQ(cast[seat].plan.region, cast[first].plan.region);
-    EXPECT_EQ(call.network().are_housemates(seat, first), seat != first);
+  for (NodeId node = 0; node < cast.size(); ++node) {
+    const NodeId first = node - node % 3;
+    EXPECT_EQ(cast[node].plan.region, cast[first].plan.region);
+    EXPECT_EQ(call.network().are_housemates(node, first), node != first);
   }
 }
 

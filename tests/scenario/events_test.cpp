@@ -18,20 +18,20 @@ Example with_event(std::string_view keys) {
 TEST(Events, TheRootStandsInForAMissingHost) {
   Rehearsal call({.tables = "[[events]]\nat_s = 1\ndo = 'kill'\nwho = 'host'"});
   call.run_to(0.5).lose_host();
-  EXPECT_THAT(call.run_to(2).seats("stop"), testing::ElementsAre(2));
+  EXPECT_THAT(call.run_to(2).nodes("stop"), testing::ElementsAre(2));
 }
 
 TEST(Events, WhoPicksByRoleAndTakesAllThereAreIfTooFew) {
-  const std::vector<std::pair<std::string, std::vector<Seat>>> roles = {
+  const std::vector<std::pair<std::string, std::vector<NodeId>>> roles = {
       {"host", {1}},     {"relay", {2}},   {"leaf", {0, 3, 4, 5, 6, 7}},
       {"voter", {3, 4}}, {"speaker", {1}}, {"any", {0, 1, 2, 3, 4, 5, 6, 7}}};
-  for (const auto& [who, seats] : roles) {
+  for (const auto& [who, nodes] : roles) {
     Example file = with_event(fmt::format("do = 'kill'\ncount = 20\nwho = '{}'", who));
     file.top += "\ncouncil = 'members'";
     Rehearsal call(file);
-    EXPECT_THAT(call.run_to(2).seats("stop"), UnorderedElementsAreArray(seats)) << who;
+    EXPECT_THAT(call.run_to(2).nodes("stop"), UnorderedElementsAreArray(nodes)) << who;
   }
-  EXPECT_THAT(Rehearsal(with_event("do = 'leave'\ncount = 3")).run_to(2).seats("leave"), SizeIs(3));
+  EXPECT_THAT(Rehearsal(with_event("do = 'leave'\ncount = 3")).run_to(2).nodes("leave"), SizeIs(3));
 }
 
 TEST(Events, AnOutageTakesItsRegionAloneSpreadOverItsTime) {
@@ -41,8 +41,8 @@ TEST(Events, AnOutageTakesItsRegionAloneSpreadOverItsTime) {
   Rehearsal call(example);
   const auto stops = call.run_to(9).deeds("stop");
 
-  for (Seat seat = 0; seat < 100; ++seat) {
-    EXPECT_EQ(call.cast()[seat].is_up(), call.cast()[seat].plan.region == 0);
+  for (NodeId node = 0; node < 100; ++node) {
+    EXPECT_EQ(call.cast()[node].is_up(), call.cast()[node].plan.region == 0);
   }
   EXPECT_NEAR(stops.front().at_s, 1.2, 0.2);
   EXPECT_NEAR(stops.back().at_s, 2.8, 0.2);
@@ -53,18 +53,18 @@ TEST(Events, ShareAndGroupPickTheCalls) {
   some.top = "warm_up_s = 0";
   size_t struck = 0;
   for (uint64_t index = 0; index < 400; ++index) {
-    struck += Rehearsal(some, index).run_to(1).seats("stop").size();
+    struck += Rehearsal(some, index).run_to(1).nodes("stop").size();
   }
   EXPECT_NEAR(struck, 100, 25);
 
   Example other = with_event("do = 'kill'\ngroup = 'other'");
   other.tables += "[[calls]]\nname = 'other'\ncount = 1\nsize = 2";
-  EXPECT_THAT(Rehearsal(other).run_to(2).seats("stop"), IsEmpty());
+  EXPECT_THAT(Rehearsal(other).run_to(2).nodes("stop"), IsEmpty());
 }
 
 TEST(Events, ARepeatDrawsAfreshUntilTheEnd) {
   Rehearsal call(with_event("do = 'chat'\nmessages = 2\nevery_s = 50"));
-  const std::vector<Seat> senders = call.run_to(700).seats("submit");
+  const std::vector<NodeId> senders = call.run_to(700).nodes("submit");
   EXPECT_THAT(senders, SizeIs(24));
   EXPECT_THAT(senders, testing::Not(testing::Each(senders.front())));
 }
@@ -73,7 +73,7 @@ TEST(Events, AKilledPeerRestartsOnlyIfAskedTo) {
   Rehearsal call(with_event("do = 'kill'\nwho = 'host'\nrestart_after_s = [2, 3]\ndisk = 'old'"));
   EXPECT_NEAR(call.run_to(9).deeds("start").at(0).at_s, 3.5, 0.5);
   EXPECT_EQ(call.cast()[1].disk, DiskFate::kOld);
-  EXPECT_THAT(Rehearsal(with_event("do = 'kill'")).run_to(99).seats("start"), IsEmpty());
+  EXPECT_THAT(Rehearsal(with_event("do = 'kill'")).run_to(99).nodes("start"), IsEmpty());
 }
 
 TEST(Events, ALoneVotersDiskIsSparedOnlyIfAsked) {
@@ -150,7 +150,7 @@ TEST(Events, ASleeperIsWarnedAndThenToldOfItsNetworkOnlyIfAsked) {
   EXPECT_EQ(call.run_to(9).deeds("notice").at(0).at_s, 1);
   EXPECT_EQ(call.deeds("pause").at(0).at_s, 2);
   EXPECT_EQ(call.deeds("notice").at(1).at_s, 5);
-  EXPECT_THAT(Rehearsal(with_event("do = 'pause'\nfor_s = 3")).run_to(9).seats("notice"),
+  EXPECT_THAT(Rehearsal(with_event("do = 'pause'\nfor_s = 3")).run_to(9).nodes("notice"),
               IsEmpty());
 }
 
@@ -167,30 +167,30 @@ TEST(Events, NewcomersTakeTheirLinkAndACrowdAsksTheLastOfThem) {
       "[[links]]\nname = 'fibre'\nweight = 0\nup_kbps = 1e5\ndown_kbps = 1e5";
   Rehearsal call(example);
 
-  EXPECT_THAT(call.run_to(3).seats("start"), ElementsAre(8, 9));
+  EXPECT_THAT(call.run_to(3).nodes("start"), ElementsAre(8, 9));
   EXPECT_EQ(call.cast()[9].plan.claimed_kbps, 100'000U);
-  EXPECT_THAT(call.seats("submit"), UnorderedElementsAre(0, 2, 3, 4, 5, 6, 7, 8));
+  EXPECT_THAT(call.nodes("submit"), UnorderedElementsAre(0, 2, 3, 4, 5, 6, 7, 8));
   for (const auto& deed : call.deeds("submit")) EXPECT_EQ(deed.request.target, "p9");
 }
 
 TEST(Events, ATransferIsAskedOfTheHost) {
   Rehearsal call(with_event("do = 'transfer_host'"));
-  EXPECT_THAT(call.run_to(2).seats("submit"), ElementsAre(1));
+  EXPECT_THAT(call.run_to(2).nodes("submit"), ElementsAre(1));
   EXPECT_EQ(call.deeds("submit").at(0).request.kind, RequestKind::kTransferHost);
 }
 
 TEST(Sabotage, StrikesAMoveAtItsPhaseAndNoSooner) {
-  const std::vector<std::pair<std::string, std::vector<Seat>>> blows = {
+  const std::vector<std::pair<std::string, std::vector<NodeId>>> blows = {
       {"kill_candidate", {5}}, {"kill_old_parent", {1}}, {"kill_both", {5, 1}}, {"drop_acks", {}}};
   for (const auto& [blow, dead] : blows) {
     Rehearsal call(with_event(
         fmt::format("do = 'sabotage'\nwho = 'relay'\nphase = 'commit'\nstrike = '{}'", blow)));
     call.run_to(1).trace(2, {TraceKind::kAttemptBegan, MemberId{5}, {1, 1}});
     call.trace(2, {TraceKind::kAttemptProbing, MemberId{5}, {1, 1}});
-    EXPECT_THAT(call.run_to(1.1).seats("struck"), IsEmpty());
+    EXPECT_THAT(call.run_to(1.1).nodes("struck"), IsEmpty());
 
     call.trace(2, {TraceKind::kAttemptCommitting, MemberId{5}, {1, 1}});
-    EXPECT_EQ(call.run_to(1.1).seats("stop"), dead);
+    EXPECT_EQ(call.run_to(1.1).nodes("stop"), dead);
     const Passage answer = call.network().depart(5, call.network().socket_address(2), 9, Time{22s});
     EXPECT_EQ(answer.arrivals.empty(), blow == "drop_acks");
   }
@@ -201,7 +201,7 @@ TEST(Sabotage, ARefusedMoveEndsThePlot) {
   const RequestId move = call.run_to(1).deeds("submit").at(0).request.id;
   call.notify(2, Refused{move, "no other parent"});
   call.run_to(2).trace(2, {TraceKind::kAttemptBegan, MemberId{5}, {1, 1}});
-  EXPECT_THAT(call.run_to(3).seats("struck"), IsEmpty());
+  EXPECT_THAT(call.run_to(3).nodes("struck"), IsEmpty());
 }
 
 TEST(Sabotage, FollowsATransferOfTheHost) {
@@ -209,7 +209,7 @@ TEST(Sabotage, FollowsATransferOfTheHost) {
       with_event("do = 'sabotage'\nwho = 'host'\nphase = 'probe'\nstrike = 'kill_both'"));
   const auto reach = [&](TransferPhase phase) {
     call.trace(1, {TraceKind::kTransferPhase, MemberId{4}, {}, 0, static_cast<uint64_t>(phase)});
-    return call.run_to(1).seats("stop");
+    return call.run_to(1).nodes("stop");
   };
   call.run_to(1);
   EXPECT_THAT(reach(TransferPhase::kPrepare), IsEmpty());

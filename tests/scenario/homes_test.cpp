@@ -19,7 +19,7 @@ std::string traced(const Scratch& scratch, std::string_view more) {
 double share_of_bulk(Bench& bench, Direction direction, Duration interval_of_others = 0s) {
   bench.network.begin_bulk(kSubject, 1, direction, bench.now);
   if (interval_of_others > 0s) {
-    bench.stream(kWitness, kSubject, interval_of_others,
+    bench.stream(kOnlooker, kSubject, interval_of_others,
                  static_cast<int>(200s / interval_of_others));
   } else {
     bench.now += 200s;
@@ -30,52 +30,52 @@ double share_of_bulk(Bench& bench, Direction direction, Duration interval_of_oth
 
 TEST(TokenBucket, PassesABurstAtOnceAndThenHoldsTheRate) {
   Bench bench("burst_kb = 64");
-  const auto burst = bench.stream(kSubject, kWitness, 0us, 64);
+  const auto burst = bench.stream(kSubject, kOnlooker, 0us, 64);
   EXPECT_NEAR(to_ms(burst.slowest), 10 + 64 * 0.008, 0.01);
-  EXPECT_NEAR(to_ms(bench.send(kSubject, kWitness).at(0)), 10 + 8, 0.01);
-  EXPECT_NEAR(bench.stream(kSubject, kWitness, 4ms, 20'000).loss, 0.5, 0.002);
+  EXPECT_NEAR(to_ms(bench.send(kSubject, kOnlooker).at(0)), 10 + 8, 0.01);
+  EXPECT_NEAR(bench.stream(kSubject, kOnlooker, 4ms, 20'000).loss, 0.5, 0.002);
 
   bench.now += 1h;
-  EXPECT_NEAR(bench.stream(kSubject, kWitness, 0us, 200).loss * 200, 200 - 64 - 13, 1)
+  EXPECT_NEAR(bench.stream(kSubject, kOnlooker, 0us, 200).loss * 200, 200 - 64 - 13, 1)
       << "the bucket and the queue";
 }
 
 TEST(TokenBucket, ThatWasEmptiedUnderACapRefillsAtTheFullRateOnceThatEnds) {
   Bench bench("burst_kb = 64");
   bench.network.impair(kSubject, 1, {.up_kbps = 100}, bench.now);
-  bench.stream(kSubject, kWitness, 0us, 64);
+  bench.stream(kSubject, kOnlooker, 0us, 64);
   bench.network.end_trouble(kSubject, 1, bench.now);
-  EXPECT_EQ(bench.stream(kSubject, kWitness, 10ms, 100).loss, 0);
+  EXPECT_EQ(bench.stream(kSubject, kOnlooker, 10ms, 100).loss, 0);
 }
 
 TEST(Mtu, ALargerPacketIsDroppedEitherWay) {
   Bench bench("mtu = 1280");
   for (const size_t payload : {1252, 1253, 1600}) {
     bench.payload = payload;
-    EXPECT_EQ(bench.passes(kSubject, kWitness), payload == 1252);
-    EXPECT_EQ(bench.passes(kWitness, kSubject), payload == 1252);
+    EXPECT_EQ(bench.passes(kSubject, kOnlooker), payload == 1252);
+    EXPECT_EQ(bench.passes(kOnlooker, kSubject), payload == 1252);
   }
 }
 
 TEST(Mtu, FragmentsPassAPlainLinkAndAreLostOneByOne) {
   Bench bench("loss = 0.1");
   bench.payload = 1472;
-  EXPECT_NEAR(bench.stream(kSubject, kWitness, 20ms, 20'000).loss, 0.1, 0.01);
+  EXPECT_NEAR(bench.stream(kSubject, kOnlooker, 20ms, 20'000).loss, 0.1, 0.01);
   bench.payload = 1473;
-  EXPECT_NEAR(bench.stream(kSubject, kWitness, 20ms, 20'000).loss, 0.19, 0.01);
+  EXPECT_NEAR(bench.stream(kSubject, kOnlooker, 20ms, 20'000).loss, 0.19, 0.01);
 }
 
 TEST(Household, SharesOneQueueAndOneAddress) {
   for (const std::string nat : {"none", "cone", "symmetric"}) {
     Bench bench("nat = '" + nat + "'", 3);
-    EXPECT_NEAR(to_ms(bench.send(kSubject, kWitness).at(0)), 18, 0.01);
+    EXPECT_NEAR(to_ms(bench.send(kSubject, kOnlooker).at(0)), 18, 0.01);
     const Address first = bench.source;
-    EXPECT_NEAR(to_ms(bench.send(kHousemate, kWitness).at(0)), 26, 0.01);
+    EXPECT_NEAR(to_ms(bench.send(kHousemate, kOnlooker).at(0)), 26, 0.01);
     const Address second = bench.source;
     EXPECT_EQ(first.ip, second.ip);
-    for (const auto& [address, seat] : {std::pair{first, kSubject}, {second, kHousemate}}) {
-      EXPECT_EQ(bench.network.depart(kWitness, address, 1, bench.now).route.receiver, seat);
-      EXPECT_TRUE(bench.passes(kWitness, address));
+    for (const auto& [address, node] : {std::pair{first, kSubject}, {second, kHousemate}}) {
+      EXPECT_EQ(bench.network.depart(kOnlooker, address, 1, bench.now).route.receiver, node);
+      EXPECT_TRUE(bench.passes(kOnlooker, address));
     }
   }
 }
@@ -86,7 +86,7 @@ TEST(Household, HasAFastLanThatNobodyElseReaches) {
   EXPECT_EQ(lan.loss, 0);
   EXPECT_NEAR(to_ms(lan.slowest), 1 + 100 * 0.016, 0.01);
   EXPECT_EQ(bench.source, bench.network.socket_address(kSubject));
-  EXPECT_FALSE(bench.passes(kWitness, kHousemate));
+  EXPECT_FALSE(bench.passes(kOnlooker, kHousemate));
   bench.network.partition(kSubject, 1, false);
   EXPECT_FALSE(bench.passes(kSubject, kHousemate));
 }
@@ -100,14 +100,14 @@ TEST(Household, ARoamerLeavesItAndTheOthersKeepTheirAddress) {
   bench.network.end_trouble(kSubject, 2, bench.now);
 
   EXPECT_EQ(bench.network.access(kHousemate).up_kbps, 1000U);
-  EXPECT_TRUE(bench.passes(kWitness, staying));
+  EXPECT_TRUE(bench.passes(kOnlooker, staying));
   EXPECT_NEAR(to_ms(bench.send(kSubject, kHousemate).at(0)), 80 + 10 + 2, 1);
   EXPECT_NE(bench.source.ip, staying.ip);
 }
 
 TEST(Trace, ReplacesTheRateAndHasItsGaps) {
   const Scratch scratch;
-  for (const auto& [from, to] : {std::pair{kSubject, kWitness}, {kWitness, kSubject}}) {
+  for (const auto& [from, to] : {std::pair{kSubject, kOnlooker}, {kOnlooker, kSubject}}) {
     Bench bench(traced(scratch, "queue_ms = 500"));
     const auto light = bench.stream(from, to, 201ms, 1000);
     EXPECT_EQ(light.loss, 0);
@@ -121,10 +121,10 @@ TEST(Trace, EachLinkStartsAtItsOwnPlace) {
   const Scratch scratch;
   Bench bench(traced(scratch, "queue_ms = 500"));
   std::set<Time> arrivals;
-  const Address witness = bench.network.socket_address(kWitness);
-  for (Seat seat = 3; seat < 23; ++seat) {
+  const Address witness = bench.network.socket_address(kOnlooker);
+  for (NodeId node = 3; node < 23; ++node) {
     bench.network.add_member({}, bench.now);
-    arrivals.insert(bench.network.depart(seat, witness, kPayload, bench.now).arrivals.at(0));
+    arrivals.insert(bench.network.depart(node, witness, kPayload, bench.now).arrivals.at(0));
   }
   EXPECT_GT(arrivals.size(), 8U);
 }
@@ -132,20 +132,20 @@ TEST(Trace, EachLinkStartsAtItsOwnPlace) {
 TEST(Bulk, FillsTheLinkAndItsQueueUntilItEnds) {
   Bench bench("queue_ms = 200");
   EXPECT_NEAR(share_of_bulk(bench, Direction::kDown), 1, 0.01);
-  const auto during = bench.stream(kWitness, kSubject, 50ms, 2000);
+  const auto during = bench.stream(kOnlooker, kSubject, 50ms, 2000);
   EXPECT_NEAR(to_ms(during.fastest), 11 + 0.7 * 230 - 30, 35) << "a loss takes 30% off the window";
   EXPECT_NEAR(to_ms(during.slowest), 211, 3);
-  EXPECT_NEAR(to_ms(bench.send(kSubject, kWitness).at(0)), 18, 0.01);
+  EXPECT_NEAR(to_ms(bench.send(kSubject, kOnlooker).at(0)), 18, 0.01);
 
   bench.network.end_trouble(kSubject, 1, bench.now);
   bench.now += 300ms;
-  EXPECT_NEAR(to_ms(bench.send(kWitness, kSubject).at(0)), 11, 0.01);
+  EXPECT_NEAR(to_ms(bench.send(kOnlooker, kSubject).at(0)), 11, 0.01);
 }
 
 TEST(Bulk, AloneCountsAsSomeoneElsesQueue) {
   Bench bench("queue_ms = 1000");
   const auto waits = [&] { return bench.network.link(kSubject).waits(bench.now); };
-  for (int packet = 0; packet < 100; ++packet) bench.send(kSubject, kWitness);
+  for (int packet = 0; packet < 100; ++packet) bench.send(kSubject, kOnlooker);
   EXPECT_EQ(waits(), check::Waits{});
   share_of_bulk(bench, Direction::kUp);
   EXPECT_GT(waits().foreign_queue, 600ms);
@@ -176,22 +176,22 @@ TEST(Bulk, OutlivesStallsAndADeadLink) {
 
 TEST(Bulk, HousematesInOneEventCountTheirLinkOnce) {
   Bench bench("", 2);
-  for (const Seat seat : {kSubject, kHousemate})
-    bench.network.begin_bulk(seat, 1, Direction::kUp, bench.now);
+  for (const NodeId node : {kSubject, kHousemate})
+    bench.network.begin_bulk(node, 1, Direction::kUp, bench.now);
   check::EventResults event;
-  for (const Seat seat : {kSubject, kHousemate})
-    bench.network.bulk_use(seat, 1, bench.now + 80s).add_to(event);
+  for (const NodeId node : {kSubject, kHousemate})
+    bench.network.bulk_use(node, 1, bench.now + 80s).add_to(event);
   EXPECT_EQ(event.bulk_capacity_bytes, 10'000'000U);
   EXPECT_NEAR(event.bulk_bytes, 1e7, 1e5);
 }
 
 TEST(Bottleneck, IsOneQueueForAllWhoAreStruck) {
   Bench bench;
-  for (const Seat seat : {kWitness, kBystander})
-    bench.network.impair(seat, 1, {.shared_kbps = 800}, bench.now);
-  EXPECT_NEAR(to_ms(bench.send(kWitness, kBystander).at(0)), 20, 0.01);
-  EXPECT_NEAR(to_ms(bench.send(kBystander, kWitness).at(0)), 30, 0.01);
-  EXPECT_NEAR(bench.stream(kWitness, kBystander, 7500us, 10'000).loss, 0.25, 0.005);
+  for (const NodeId node : {kOnlooker, kBystander})
+    bench.network.impair(node, 1, {.shared_kbps = 800}, bench.now);
+  EXPECT_NEAR(to_ms(bench.send(kOnlooker, kBystander).at(0)), 20, 0.01);
+  EXPECT_NEAR(to_ms(bench.send(kBystander, kOnlooker).at(0)), 30, 0.01);
+  EXPECT_NEAR(bench.stream(kOnlooker, kBystander, 7500us, 10'000).loss, 0.25, 0.005);
 }
 
 }  // namespace

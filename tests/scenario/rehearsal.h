@@ -14,7 +14,7 @@ class Rehearsal final : public Stage {
   struct Deed {
     double at_s;
     std::string what;
-    Seat seat;
+    NodeId node;
     Request request;
   };
   struct Packet {
@@ -43,9 +43,9 @@ class Rehearsal final : public Stage {
   }
   // And p2 becomes the root.
   void lose_host() { hosted_ = false; }
-  void cut_off(Seat seat) { cut_off_ = seat; }
-  void trace(Seat seat, const Trace& step) { director_.on_trace(now_, seat, step); }
-  void notify(Seat seat, const Event& event) { director_.on_event(now_, seat, event); }
+  void cut_off(NodeId node) { cut_off_ = node; }
+  void trace(NodeId node, const Trace& step) { director_.on_trace(now_, node, step); }
+  void notify(NodeId node, const Event& event) { director_.on_event(now_, node, event); }
 
   // Those of the measured time.
   std::vector<Deed> deeds(std::string_view what) const {
@@ -54,9 +54,9 @@ class Rehearsal final : public Stage {
                          [&](const Deed& deed) { return deed.what == what && deed.at_s >= 0; });
     return found;
   }
-  std::vector<Seat> seats(std::string_view what) const {
-    std::vector<Seat> found;
-    for (const Deed& deed : deeds(what)) found.push_back(deed.seat);
+  std::vector<NodeId> nodes(std::string_view what) const {
+    std::vector<NodeId> found;
+    for (const Deed& deed : deeds(what)) found.push_back(deed.node);
     return found;
   }
   const std::vector<Packet>& packets() const { return packets_; }
@@ -64,50 +64,50 @@ class Rehearsal final : public Stage {
   const CallPlan& plan() const { return plan_; }
   Cast& cast() { return director_.cast(); }
   Network& network() { return network_; }
-  Seat holder(uint32_t floor) { return director_.floors().holder(floor); }
+  NodeId holder(uint32_t floor) { return director_.floors().holder(floor); }
 
  private:
-  void note(std::string what, Seat seat, Request request = {}) {
+  void note(std::string what, NodeId node, Request request = {}) {
     deeds_.push_back(
-        {to_seconds(now_ - scenario_.measured_from()), std::move(what), seat, std::move(request)});
+        {to_seconds(now_ - scenario_.measured_from()), std::move(what), node, std::move(request)});
   }
 
-  void add_member(Seat seat, const MemberPlan&, const check::Access&) override {
-    note("add", seat);
+  void add_member(NodeId node, const MemberPlan&, const check::Access&) override {
+    note("add", node);
   }
-  void start(Seat seat, PeerConfig, DiskFate) override { note("start", seat); }
-  void stop(Seat seat, DiskFate) override { note("stop", seat); }
-  void set_paused(Seat seat, bool paused) override { note(paused ? "pause" : "wake", seat); }
-  void leave(Seat seat) override { note("leave", seat); }
-  void give_notice(Seat seat, Notice) override { note("notice", seat); }
-  void submit(Seat seat, const Request& request) override { note("submit", seat, request); }
-  void publish(Seat, const MediaPacket& packet) override {
+  void start(NodeId node, PeerConfig, DiskFate) override { note("start", node); }
+  void stop(NodeId node, DiskFate) override { note("stop", node); }
+  void set_paused(NodeId node, bool paused) override { note(paused ? "pause" : "wake", node); }
+  void leave(NodeId node) override { note("leave", node); }
+  void give_notice(NodeId node, Notice) override { note("notice", node); }
+  void submit(NodeId node, const Request& request) override { note("submit", node, request); }
+  void publish(NodeId, const MediaPacket& packet) override {
     packets_.push_back(
         {check::read_synthetic(packet.payload).value_or(check::Stamp{}), packet.payload.size()});
   }
   void set_server_up(size_t server, bool up, DiskFate /*disk*/) override {
-    if (server == 0) note(up ? "up" : "down", kNoSeat);
+    if (server == 0) note(up ? "up" : "down", kNoNode);
   }
-  void set_access(Seat seat, const check::Access&) override { note("access", seat); }
-  void floor_passed(uint32_t, Seat holder) override { note("floor", holder); }
+  void set_access(NodeId node, const check::Access&) override { note("access", node); }
+  void floor_passed(uint32_t, NodeId holder) override { note("floor", holder); }
   void captured(const check::Stamp&) override {}
-  void struck(Occasion, Seat victim, check::Blow) override { note("struck", victim); }
+  void struck(Occasion, NodeId victim, check::Blow) override { note("struck", victim); }
 
-  Seat host() const override { return hosted_ ? 1 : kNoSeat; }
+  NodeId host() const override { return hosted_ ? 1 : kNoNode; }
   bool has_able_host() const override { return hosted_; }
-  Seat root() const override { return hosted_ ? 1 : 2; }
-  Seat parent_of(Seat seat) const override { return seat == 1 ? kNoSeat : seat > 3 ? 2 : 1; }
-  bool has_children(Seat seat) const override { return seat == 1 || seat == 2; }
-  bool is_apart(Seat seat) const override { return seat == cut_off_; }
-  bool is_voter(Seat seat) const override { return seat == 1 || seat == 3 || seat == 4; }
-  Seat seat_of(MemberId member) const override { return static_cast<Seat>(member); }
+  NodeId root() const override { return hosted_ ? 1 : 2; }
+  NodeId parent_of(NodeId node) const override { return node == 1 ? kNoNode : node > 3 ? 2 : 1; }
+  bool has_children(NodeId node) const override { return node == 1 || node == 2; }
+  bool is_apart(NodeId node) const override { return node == cut_off_; }
+  bool is_voter(NodeId node) const override { return node == 1 || node == 3 || node == 4; }
+  NodeId node_of(MemberId member) const override { return static_cast<NodeId>(member); }
 
   Scenario scenario_;
   CallPlan plan_;
   Network network_;
   Director director_;
   Time now_;
-  Seat cut_off_ = kNoSeat;
+  NodeId cut_off_ = kNoNode;
   bool hosted_ = true;
   std::vector<Deed> deeds_;
   std::vector<Packet> packets_;

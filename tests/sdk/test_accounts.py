@@ -85,6 +85,7 @@ def test_users_sign_in_and_vote_while_the_host_is_killed(call: TabCall) -> None:
         ada.get(f"(window.asked = null, window.screens = [], {frame})")
         ada.get("void (onmessage = ({ data }) => screens.push(data))")
         grant = backend.grant(ada.wait_for("asked.ids.device"), account, "dee")
+        assert ada.get("document.body.firstChild.clientWidth >= document.body.clientWidth")
         ada.get(f"asked.give({json.dumps(grant)})")
         if account == "u3":
             ada.wait_for("screens.some((text) => /removed this account/.test(text))")

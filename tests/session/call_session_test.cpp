@@ -45,7 +45,7 @@ class Session : public testing::Test, Platform, CallSession::Listener {
   StoredProfile saved;
   std::deque<std::pair<ProfilePart, StoredProfile>> saves;
   std::vector<RequestId> acked;
-  std::vector<std::string> warnings;
+  std::vector<std::pair<Cause, std::string>> warnings;
   Time ended_at = kNever;
   std::optional<CallSession> session;
 
@@ -61,7 +61,7 @@ class Session : public testing::Test, Platform, CallSession::Listener {
   }
   uint64_t taken_through() const override { return UINT64_MAX; }
   void on_media(std::string_view /*speaker*/, const rtp::Delivery& /*delivery*/) override {}
-  void on_warning(const std::string& text) override { warnings.push_back(text); }
+  void on_warning(const Reason& what) override { warnings.emplace_back(what.cause, what.text); }
   void on_ended() override { ended_at = now; }
 };
 
@@ -87,7 +87,7 @@ TEST_F(Session, ASwitchThatCannotBeStoredIsReportedOnceAndTriedAgain) {
   }
   answer_saves();
   EXPECT_FALSE(saved.switches.camera);
-  EXPECT_THAT(warnings, ElementsAre("the disk is full"));
+  EXPECT_THAT(warnings, ElementsAre(testing::Pair(Cause::kDiskFails, "the disk is full")));
 }
 
 TEST_F(Session, BeingAwayIsNotStoredAsASwitch) {

@@ -60,6 +60,19 @@ events = [{at_s = 1, do = "bulk", who = "all", direction = "up", for_s = 28}]
   EXPECT_GT(frames_on_time(results), 0.8);
 }
 
+// Behind a bucket an upload overshoots, and so fills the queue at once and then backs off.
+TEST(Homes, SmallCamerasGoOnWhenEveryHomeStartsAnUploadAbruptly) {
+  const check::Results results = run(R"(
+rtt_same_region_ms = [30, 30]
+links = [{name = "l", weight = 1, up_kbps = 8000, down_kbps = 100000, queue_ms = 200, burst_kb = 400}]
+calls = [{name = "a", count = 16, size = 4, cameras = [4, 4], video_kbps = 150, speaker_change_s = 0}]
+events = [{at_s = 1, do = "bulk", who = "all", direction = "up", for_s = 29}]
+)");
+
+  const check::GroupResults& calls = results.groups.at(0);
+  EXPECT_GT(share(calls.tiles_seen_ppm, calls.tile_seconds) / 1e6, 0.92);
+}
+
 TEST(Homes, HousematesWithoutANatShareOneUplinkToo) {
   const check::Results results = run(R"(
 links = [{name = "house", weight = 1, up_kbps = 8000, down_kbps = 50000, household = 3},

@@ -49,7 +49,7 @@ class BetweenMeetings : public testing::TestWithParam<std::tuple<CouncilPolicy, 
     });
   }
   // Seats are numbered in the order of arrival.
-  bool has_heard(const std::string& listener, sim::Seat speaker) const {
+  bool has_heard(const std::string& listener, sim::NodeId speaker) const {
     return std::ranges::any_of(call.diary(listener).arrivals,
                                [&](const Arrival& one) { return one.stamp.speaker == speaker; });
   }
@@ -268,9 +268,8 @@ TEST_P(BetweenMeetings, AStrangerWhoFindsNobodyGetsNoChatHoweverSoonHeComes) {
   meet({"ada"});
   call.run_for(1s);
   call.kill("ada");
-  const Time crashed = call.now();
   call.join("stranger");
-  say(call, "stranger", "hello", crashed + kVisitorsWait - call.now());
+  say(call, "stranger", "hello");
   call.join("second");
   for (const char* name : {"stranger", "second"})
     EXPECT_THAT(call.chats(name), ElementsAre("hello")) << name;

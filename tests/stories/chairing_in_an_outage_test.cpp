@@ -277,6 +277,22 @@ TEST(AMicrophoneMuteThatWasObeyed, IsNotCalledRefusedIfAnEndIsStoredFirst) {
   EXPECT_EQ(call.await(door), Answer::kRefused);
 }
 
+// Cy's program switches its devices off at this mute, and nothing switches them on again.
+TEST(AWholeMuteThatWasObeyed, IsNotCalledRefusedIfAnEndIsStoredFirst) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(3s);
+  call.set_rendezvous_up(false);
+  const Ticket end = call.order("ada", kEnd, "");
+  call.run_for(7s);
+  const Ticket mute = call.order("ada", kMute, "cy");
+  call.run_for(2s);
+  ASSERT_EQ(call.diary("cy").all<UnsavedMutes>().at(0).self_muted_by, "ada");
+  call.set_rendezvous_up(true);
+  EXPECT_EQ(call.await(end), Answer::kAcked);
+  EXPECT_EQ(call.await(mute), Answer::kUnknown);
+}
+
 TEST(KickBehindAnOrderThatPassesNoChat, LetsNoLinePassAnothersKick) {
   Story call(with_a_lone_server());
   call.join_all({"ada", "bo", "cy", "di", "pest"});

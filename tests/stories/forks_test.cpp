@@ -13,7 +13,7 @@ void expect_to_be_told_of_a_fork(Story& call, const std::string& who) {
   call.restart(who);
   call.run_for(15s);
   EXPECT_THAT(call.diary(who).all<JoinRefused>(),
-              ElementsAre(FieldsAre(HasSubstr("forked"), true)));
+              ElementsAre(FieldsAre(HasSubstr("forked"), Cause::kForked)));
 }
 
 // Bo hosts one branch, and Cy the other in the same term.

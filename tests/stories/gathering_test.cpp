@@ -599,6 +599,20 @@ TEST(ReopeningThreeServers, AMeetingGoesOnOnceTheSurvivorIsRestored) {
   say(call, "bo", "after", 20s);
 }
 
+TEST(ReopeningThreeServers, AMeetingGoesOnAfterASlowRestoreOnlyIfTheMachinesHaveKeptWatch) {
+  for (const bool reboots : {false, true}) {
+    Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
+    call.join_all({"ada", "bo", "cy"});
+    for (const size_t server : {1, 2}) call.set_server_up(server, false, DiskFate::kEmpty);
+    call.set_server_up(0, false);
+    call.run_for(20s);
+    if (reboots) *call.keeper_config().memory = {};
+    call.keeper_config().restore = true;
+    for (const size_t server : {0, 1}) call.set_server_up(server, true);
+    EXPECT_EQ(call.await(call.chat("bo", "after"), 15s), reboots ? Answer::kNone : Answer::kAcked);
+  }
+}
+
 TEST(ReopeningThreeServers, NobodyWasCutOffBecauseTheSecondCameLate) {
   for (const size_t first : {0, 1}) {
     Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});

@@ -69,11 +69,10 @@ double audio_in_a_crowd_of_tabs(double founders_up_kbps) {
   return in_time / static_cast<double>(crowd.size());
 }
 
-// Making their connections fills that uplink. The test fails once that is mended.
-TEST(KnownIssue, ACrowdOfTabsHearsAFounderOnAThinUplinkAsSoonAsOneOnFibre) {
+// Making all their connections would fill that uplink.
+TEST(ACrowdOfTabs, HearsAFounderOnAThinUplinkAsSoonAsOneOnFibre) {
   EXPECT_GT(audio_in_a_crowd_of_tabs(50'000), 0.7);
-  const double from_a_thin_uplink = audio_in_a_crowd_of_tabs(1000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(from_a_thin_uplink, 0.7), "");
+  EXPECT_GT(audio_in_a_crowd_of_tabs(1000), 0.7);
 }
 
 // Its first datagram from anyone has already waited in the queue, so it never sees one grow.

@@ -286,10 +286,37 @@ TEST(KeeperCouncil, AHostGivesWayInTimeThoughItsLoneServerHasJustRestarted) {
     call.run_for(3s);
     call.set_rendezvous_up(false);
     call.partition({"ada"}, kForever, false, true);
+    ++call.keeper_config().custody;
     call.set_rendezvous_up(true);
-    // The server elects nobody for 4 s.
+    // After a reboot, the server elects nobody for 4 s.
     say(call, "bo", "six of seven", 5s);
   }
+}
+
+// The host dies as its lone server stops. Gives the time from the server's first start to the next
+// host. It starts twice, a second apart.
+Duration time_to_next_host(const std::function<void(Story&)>& while_stopped) {
+  Story call({.video_kbps = 0, .council = CouncilPolicy::kServers, .servers = 1});
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(3s);
+  call.set_rendezvous_up(false);
+  call.kill("ada");
+  while_stopped(call);
+  const Time started = call.now();
+  call.set_rendezvous_up(true);
+  call.run_for(1s);
+  call.set_rendezvous_up(false);
+  call.set_rendezvous_up(true);
+  say(call, "bo", "hosted");
+  return call.now() - started;
+}
+
+TEST(KeeperCouncil, ALoneServerAwaitsNoReceiptsIfItsMachineHasSeenEveryWrite) {
+  EXPECT_LT(time_to_next_host([](Story&) {}), 3500ms);
+}
+
+TEST(KeeperCouncil, ALoneServerAwaitsReceiptsAfterARebootHoweverOftenItStarts) {
+  EXPECT_GT(time_to_next_host([](Story& call) { ++call.keeper_config().custody; }), 5s);
 }
 
 TEST(KeeperCouncil, AHostThatHearsOnlyTheServersIsReplaced) {

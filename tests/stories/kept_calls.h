@@ -8,9 +8,6 @@ inline Setting kept_by_servers(uint64_t seed = 1) {
   return {.seed = seed, .council = CouncilPolicy::kServers};
 }
 
-// A guest who finds a meeting gone silent at a lone server gets no answer until 10 s after that.
-inline constexpr Duration kVisitorsWait = 10500ms;
-
 inline void say(Story& call, const std::string& who, const std::string& text,
                 Duration within = 6s) {
   EXPECT_EQ(call.await(call.chat(who, text), within), Answer::kAcked) << who << ": " << text;

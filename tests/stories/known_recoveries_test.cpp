@@ -18,7 +18,7 @@ bool is_always_in_time(Setting setting, uint64_t seeds, const std::function<bool
   return in_time;
 }
 
-// It waits 4 s for receipts, and a round trip takes 0.7 s.
+// A round trip takes 0.7 s, so the join takes 4.4 s even without the election that must come first.
 TEST(KnownIssue, ALoneServerThatRestartsFarAwayLetsANewcomerInWithinSixSeconds) {
   const bool in_time = is_always_in_time({.video_kbps = 0, .servers = 1}, 20, [](Story& call) {
     const Names all = numbered(5);

@@ -32,28 +32,6 @@ TEST(MoveInAnOutage, MembersBehindNatsCannotTellItFromADeath) {
   }
 }
 
-bool page_behind_a_symmetric_nat_joins(uint64_t seed, bool open_page_hosts) {
-  bool joined = false;
-  play_unchecked({.seed = seed, .video_kbps = 0, .has_pages = true}, [&](Story& call) {
-    if (open_page_hosts) call.join("open", {.client = Client::kTab});
-    call.join_all(numbered(10), {.nat = NatKind::kCone, .client = Client::kTab});
-    if (!open_page_hosts) call.join("open", {.client = Client::kTab});
-    call.run_for(5s);
-    call.arrive("new", {.nat = NatKind::kSymmetric, .client = Client::kTab});
-    joined = call.run_until([&] { return !call.parent("new").empty(); }, 6s);
-  });
-  return joined;
-}
-
-// A page cannot tell that it has no NAT, so the rendezvous may name only pages that have one.
-TEST(KnownIssue, APageBehindASymmetricNatFindsTheOnlyPageWithoutANat) {
-  EXPECT_TRUE(page_behind_a_symmetric_nat_joins(1, true));
-  bool joined = true;
-  for (uint64_t seed = 1; seed <= 20 && joined; ++seed)
-    joined = page_behind_a_symmetric_nat_joins(seed, false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(joined), "joined");
-}
-
 const LinkKind kFar{.name = "far", .up_kbps = 15e3, .down_kbps = 1e5, .delay_ms = 260};
 
 TEST(KnownIssue, AFarRootHandsOverToTheOnlyNearMember) {
@@ -65,26 +43,6 @@ TEST(KnownIssue, AFarRootHandsOverToTheOnlyNearMember) {
     ASSERT_EQ(call.stats("near").members.size(), 4U);
 
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call.stats("near").depth, 0U), "depth");
-  });
-}
-
-TEST(KnownIssue, ALateMemberClimbsThoughFarMembersHoldAllOfTheRootsSlots) {
-  play_unchecked({.video_kbps = 0}, [](Story& call) {
-    call.join_all({"ada", "bo", "cy"}, {.max_children = 2});
-    call.join("di", {.max_children = 1});
-    call.run_for(10s);
-    ASSERT_EQ(call.stats("di").depth, 2U);
-    // A leap would pass for their death.
-    for (int step = 0; step < 30; ++step) {
-      for (const char* name : {"bo", "cy"}) call.impair({name}, {.delay_ms = 10});
-      call.run_for(100ms);
-    }
-    call.run_for(15s);
-    const Time since = call.now();
-    call.run_for(5s);
-    ASSERT_GT(call.diary("di").arrivals.back().stamp.captured, since);
-
-    EXPECT_NONFATAL_FAILURE(EXPECT_GT(voice_in_time(call, "di", since), 0.5), "voice_in_time");
   });
 }
 

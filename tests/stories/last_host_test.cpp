@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "support/story.h"
 
 // A call loses its majority just after a host has served in some unusual way. Each member says so
@@ -13,31 +11,33 @@ void expect_disconnected_within(Story& call, const std::string& name, Duration w
 }
 
 // The host never has both at once, though each has answered for the time that it counts from.
-// This and the next give the moment of the first fault that left no majority in reach.
-Time let_voters_answer_in_turn(Story& call) {
+// This and the next call `late` 1.2 s after the first fault that left no majority in reach.
+void let_voters_answer_in_turn(
+    Story& call, const std::function<void()>& late = [] {}) {
   call.join_all({"ada", "bo", "cy", "di", "eli"});
   call.run_for(5s);
-  const Time struck = call.now();
   call.kill("di");
   call.kill("eli");
   call.partition({"bo"}, 1300ms);
-  call.run_for(1250ms);
+  call.run_for(1200ms);
+  late();
+  call.run_for(50ms);
   call.kill("cy");
-  return struck;
 }
 
 // The host brings di word of the time in which it could still acknowledge.
-Time let_the_host_return_as_it_leaves(Story& call) {
+void let_the_host_return_as_it_leaves(
+    Story& call, const std::function<void()>& late = [] {}) {
   call.join_all({"ada", "bo", "cy", "di"});
   call.run_for(5s);
   EXPECT_THAT(call.voters(), testing::UnorderedElementsAre("ada", "bo", "cy"));
-  const Time struck = call.now();
   call.kill("cy");
   call.partition({"ada", "bo"}, 1700ms);
-  call.run_for(1300ms);
+  call.run_for(1200ms);
+  late();
+  call.run_for(100ms);
   call.kill("bo");
   call.leave("ada");
-  return struck;
 }
 
 TEST(LastHost, WhoseVotersAnsweredInTurnSaysDisconnectedInTime) {
@@ -52,17 +52,24 @@ TEST(LastHost, ThatReturnsAsItLeavesIsMissedInTime) {
   expect_disconnected_within(call, "di", 5200ms);
 }
 
-// The checker counts from the last moment at which a host could acknowledge. These do not.
-TEST(LastHost, KnownIssueVotersInTurnPutNothingOff) {
+// These two show that the time cannot be counted from the first fault. The call still serves that
+// very member over a second later.
+TEST(LastHost, AcknowledgesWhatItsVotersStoreInTurnAndThenSaysDisconnected) {
   Story call(seated_members({.video_kbps = 0}));
-  const Time limit = let_voters_answer_in_turn(call) + 6s;
-  EXPECT_NONFATAL_FAILURE(expect_disconnected_within(call, "ada", limit - call.now()), "within");
+  Ticket line;
+  let_voters_answer_in_turn(call, [&] { line = call.chat("ada", "late"); });
+  const Time limit = call.now() + 5200ms;
+  EXPECT_EQ(call.await(line, 1s), Answer::kAcked);
+  expect_disconnected_within(call, "ada", limit - call.now());
 }
 
-TEST(LastHost, KnownIssueALeaversReturnPutsNothingOff) {
+TEST(LastHost, BringsBackALineFromBehindASplitAndIsThenMissedInTime) {
   Story call(seated_members({.video_kbps = 0}));
-  const Time limit = let_the_host_return_as_it_leaves(call) + 6s;
-  EXPECT_NONFATAL_FAILURE(expect_disconnected_within(call, "di", limit - call.now()), "within");
+  Ticket line;
+  let_the_host_return_as_it_leaves(call, [&] { line = call.chat("ada", "late"); });
+  EXPECT_EQ(call.answer(line), Answer::kAcked);
+  expect_disconnected_within(call, "di", 5200ms);
+  EXPECT_THAT(call.chats("di"), testing::ElementsAre("late"));
 }
 
 // The checker begins anew at each of these deaths. This counts from the first.
@@ -142,32 +149,6 @@ TEST_P(BriefHosts, HaveServedIfEachAnsweredARequest) {
 
 INSTANTIATE_TEST_SUITE_P(EitherCouncil, BriefHosts,
                          testing::Values(CouncilPolicy::kMembers, CouncilPolicy::kServers));
-
-// These show that the first two clocks above start when they should: until then, a host did
-// acknowledge.
-TEST(LastHost, AcknowledgesWhatItsVotersStoreInTurn) {
-  Story call(seated_members({.video_kbps = 0}));
-  call.join_all({"ada", "bo", "cy", "di", "eli"});
-  call.run_for(5s);
-  call.kill("di");
-  call.kill("eli");
-  call.partition({"bo"}, 1300ms);
-  call.run_for(1200ms);
-  const Ticket line = call.chat("ada", "late");
-  call.run_for(50ms);
-  call.kill("cy");
-  EXPECT_EQ(call.await(line, 1s), Answer::kAcked);
-}
-
-TEST(LastHost, AcknowledgesUntilItsMajorityDiesBehindASplit) {
-  Story call(seated_members({.video_kbps = 0}));
-  call.join_all({"ada", "bo", "cy", "di"});
-  call.run_for(5s);
-  call.kill("cy");
-  call.partition({"ada", "bo"}, 1700ms);
-  call.run_for(1200ms);
-  EXPECT_EQ(call.await(call.chat("ada", "late"), 100ms), Answer::kAcked);
-}
 
 }  // namespace
 }  // namespace lanternhall::story

@@ -25,6 +25,30 @@ TEST(LateAudio, MakesAMemberMoveUpUntilItCanHaveVideoInTime) {
   EXPECT_EQ(call.missed("di"), 0U) << call.tree();
 }
 
+TEST(LateAudio, MakesAMemberTradePlacesWithAFarOneThatHoldsASlotOfTheRoots) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    Story call({.seed = seed, .video_kbps = 0});
+    call.join_all({"ada", "bo", "cy"}, {.max_children = 2});
+    call.join("di", {.max_children = 1});
+    call.run_for(10s);
+    ASSERT_EQ(call.stats("di").depth, 2U);
+    call.mark();
+    // A leap would pass for their death.
+    for (int step = 0; step < 30; ++step) {
+      for (const char* name : {"bo", "cy"}) call.impair({name}, {.delay_ms = 10});
+      call.run_for(100ms);
+    }
+    call.run_for(15s);
+    EXPECT_LT(call.gap("di"), 5s) << seed;
+    for (const char* name : {"bo", "cy"}) EXPECT_LT(call.gap(name), 2s) << name << seed;
+    call.mark();
+    call.run_for(10s);
+
+    for (const char* name : {"bo", "cy", "di"}) EXPECT_LT(call.gap(name), 100ms) << name << seed;
+    EXPECT_EQ(call.count("", TraceKind::kSwapped), 0U) << call.tree();
+  }
+}
+
 // Below bo, di would be three crossings from the root, which leaves no time for a fourth.
 TEST(LateAudio, AMoveBetweenContinentsLeavesTimeForAFarSpeaker) {
   Story call({.rtt_cross_region_ms = 200});

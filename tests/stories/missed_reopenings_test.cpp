@@ -209,8 +209,9 @@ TEST_P(AFolderThatIsLonger, FollowsTheNewKeyAndIsToldOfTheFork) {
   play_unchecked(with_a_lone_server(GetParam()), [](Story& call) {
     reopen_short_of_bos_log(call);
     call.run_for(10s);
-    EXPECT_THAT(call.diary("bo").all<JoinRefused>(),
-                testing::ElementsAre(testing::FieldsAre(testing::HasSubstr("forked"), true)));
+    EXPECT_THAT(
+        call.diary("bo").all<JoinRefused>(),
+        testing::ElementsAre(testing::FieldsAre(testing::HasSubstr("forked"), Cause::kForked)));
   });
 }
 

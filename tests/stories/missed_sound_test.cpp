@@ -32,6 +32,22 @@ TEST(MissedSound, NoneIsLateOnHopsTooLongForAResend) {
   }
 }
 
+TEST(MissedSound, AShortBurstDoesNotTakeAPacketAndAllOfItsCopies) {
+  LinkKind mobile = kPhone;
+  mobile.loss = {.share = 0.01, .burst_ms = 25};
+  Story call({.video_kbps = 0, .rtt_same_region_ms = 140});
+  call.join("ada", {.link = kFibre});
+  const Names listeners{"bo", "cy", "di", "eli"};
+  call.join_all(listeners, {.link = mobile, .max_children = 0});
+  call.run_for(10s);
+  const Time since = call.now();
+  call.run_for(90s);
+
+  size_t late = 0;
+  for (const std::string& name : listeners) late += too_late_to_play(call, name, since);
+  EXPECT_LT(late, 25U) << "of 18,000";
+}
+
 // The floor passes to a member whose only way to the backup is its standby.
 TEST(MissedSound, ASpeakerThatCannotReachTheNextRootLosesNoWord) {
   Story call({.rtt_same_region_ms = 30});

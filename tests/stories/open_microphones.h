@@ -7,7 +7,7 @@ namespace lanternhall::story {
 
 inline Names numbered(size_t count) {
   Names names;
-  for (size_t seat = 0; seat < count; ++seat) names.push_back("m" + std::to_string(seat));
+  for (size_t node = 0; node < count; ++node) names.push_back("m" + std::to_string(node));
   return names;
 }
 
@@ -18,8 +18,8 @@ inline constexpr uint8_t kVoice = 30;
 // are numbered().
 class OpenRooms {
  public:
-  // Seats from `first` up to `end`, none of which may hold a floor.
-  OpenRooms(Story& call, sim::Seat first, sim::Seat end, uint8_t level = kQuietRoom)
+  // Nodes from `first` up to `end`, none of which may hold a floor.
+  OpenRooms(Story& call, sim::NodeId first, sim::NodeId end, uint8_t level = kQuietRoom)
       : call_(call), names_(numbered(end)), first_(first), level_(level), began_(call.now()) {}
 
   void run_for(Duration length) {
@@ -32,20 +32,20 @@ class OpenRooms {
   }
 
  private:
-  void capture(sim::Seat seat) {
+  void capture(sim::NodeId node) {
     const check::Stamp stamp{.captured = call_.now(),
                              .number = check::audio_number_at(call_.now()),
-                             .speaker = seat,
+                             .speaker = node,
                              .floor = check::kNoFloor};
     std::array<uint8_t, 92> payload{};
     check::write_synthetic(stamp, payload);
     const MediaPacket packet{.audio_level = level_, .payload = payload};
-    call_.tell(names_[seat], [&](Peer& peer, Time now) { peer.publish(now, packet); });
+    call_.tell(names_[node], [&](Peer& peer, Time now) { peer.publish(now, packet); });
   }
 
   Story& call_;
   Names names_;
-  sim::Seat first_;
+  sim::NodeId first_;
   uint8_t level_;
   Time began_;
   int captures_ = 0;

@@ -40,6 +40,40 @@ TEST(ATalkerWhoseUplinkFades, IsSoonHeardAgain) {
   }
 }
 
+TEST(APhoneThatFoundsACall, StaysTheRootWhileItLearnsItsUplink) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Story call({.seed = seed, .layers_kbps = kLayers, .cameras = 6, .has_pages = true});
+    const Person phone{.link = kMobile, .claimed_kbps = 0, .client = Client::kPhone};
+    call.join("ada", phone);
+    call.give_floor("ada");
+    for (const std::string& name : members(6)) call.arrive(name, phone);
+    call.run_for(5s);
+    EXPECT_EQ(call.count("", TraceKind::kRootBegan), 1U) << seed;  // the founder's own
+  }
+}
+
+// The phones' accusations tell of bursts only after the backup has begun to send them audio.
+TEST(ABackupWhoseSiblingsHaveFollowedItsBridge, TakesOverWithoutSittingOutTheirBursts) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Story call({.seed = seed});
+    call.join_all({"ada", "bo"}, {.link = kFibre});
+    const Names phones = members(3);
+    call.join_all(phones, {.link = kPhone, .max_children = 0});
+    call.run_for(6s);
+    for (const std::string& name : phones) ASSERT_EQ(call.parent(name), "ada") << call.tree();
+    for (int burst = 0; burst < 2; ++burst) {
+      call.impair(phones, {.loss = {1}}, 60ms);
+      call.run_for(400ms);
+    }
+    call.give_floor("m0");
+    call.run_for(100ms);
+    call.mark();
+    call.kill("ada");
+    call.run_for(2s);
+    for (const char* name : {"bo", "m1", "m2"}) EXPECT_LT(call.gap(name), 300ms) << name << seed;
+  }
+}
+
 TEST(AQueueThatSurgesOnAListenersDownlink, CostsItsSiblingsNoPicture) {
   LinkKind deep_queue = kCable;
   deep_queue.down_kbps = 2500;
@@ -68,6 +102,42 @@ TEST(AFullRelayUnderLoss, LeavesRoomForRepair) {
   call.run_for(10s);
   for (const char* name : {"m1", "m2", "m3", "m4"})
     EXPECT_GE(pictures_in_time(call, name, since), 250U) << name;
+}
+
+// On a full uplink, the root feeds bo and eli. di hears through bo, and has the root as its
+// standby.
+void hang_di_below_bo(Story& call) {
+  call.join("ada", {.link = kMobile});
+  call.join("bo", {.link = kMobile, .max_children = 1});
+  call.join("di", {.link = kMobile, .max_children = 0});
+  call.place("di", "bo");
+  call.join("eli", {.link = kMobile, .max_children = 0});
+  call.run_for(8s);
+  ASSERT_EQ(call.parent("di"), "bo");
+  ASSERT_EQ(call.stats("di").standby, "ada");
+}
+
+TEST(TheChildOfADeadRelay, HearsItsStandbyAtOnceThoughPicturesFillThatUplink) {
+  Story call({.layers_kbps = kLayers, .cameras = 4, .rtt_same_region_ms = 50});
+  hang_di_below_bo(call);
+  call.mark();
+  call.kill("bo");
+  call.run_for(1s);
+  EXPECT_LT(call.gap("di"), 190ms);
+}
+
+TEST(TheChildOfADeadRelay, DoesNotWaitLongerForOneEarlierBurstOfLoss) {
+  Story call({.layers_kbps = kLayers, .cameras = 4, .rtt_same_region_ms = 50});
+  hang_di_below_bo(call);
+  Rule& burst = call.lose(kEverything).from("bo").to("di");
+  call.run_for(60ms);
+  burst.end();
+  call.run_for(1s);
+  ASSERT_EQ(call.parent("di"), "bo");
+  call.mark();
+  call.kill("bo");
+  call.run_for(1s);
+  EXPECT_LT(call.gap("di"), 190ms);
 }
 
 TEST(TheChildrenOfADeadRoot, AllGoToItsBackupThoughItsPicturesMustBeThinned) {

@@ -71,6 +71,53 @@ TEST(PictureGap, WhoeverTakesADeadRootsFloorIsSeenAboutAsSoonAsHeard) {
   }
 }
 
+TEST(PictureGap, TheTalkerDoesNotWaitForTheKeyframesOfTiles) {
+  const Names guests = {"bo", "cy", "di", "eli", "flo"};
+  Story call({.keyframe_ratio = 16, .layers_kbps = {140}, .cameras = 6});
+  call.join("ada", {.link = {.name = "dsl", .up_kbps = 6000, .down_kbps = 30e3, .delay_ms = 5}});
+  call.join_all(guests, {.link = kPhone, .max_children = 0});
+  call.give_floor("bo");
+  call.run_for(8s);
+  const Time since = call.now();
+
+  for (const char* camera : {"ada", "cy", "di", "eli", "flo"})
+    call.tell("bo", [&](Peer& peer, Time now) { peer.request_keyframe(now, peer.id_of(camera)); });
+  call.run_for(1s);
+
+  for (const char* name : {"cy", "di", "eli", "flo"}) {
+    Duration oldest_tile{};
+    Duration oldest_talker{};
+    for (const auto& [at, stamp] : call.diary(name).arrivals) {
+      if (at < since || stamp.kind != MediaKind::kVideo) continue;
+      Duration& oldest = stamp.floor == 0 ? oldest_talker : oldest_tile;
+      oldest = std::max(oldest, at - stamp.captured);
+    }
+    EXPECT_GT(oldest_tile, 200ms) << name << ": the keyframes should have filled the uplink";
+    EXPECT_LT(oldest_talker, 160ms) << name;
+  }
+}
+
+TEST(PictureGap, ATalkerWhoseUplinkHasFadedIsSeenAtTheSmallestSize) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    Story call({.seed = seed, .layers_kbps = {140, 450, 1400}, .has_pages = true});
+    call.join_all({"ada", "bo", "cy"}, {.link = kFibre, .client = Client::kTab});
+    call.join("di", {.max_children = 0, .client = Client::kTab});
+    call.give_floor("di");
+    call.run_for(6s);
+
+    call.impair({"di"}, {.up_kbps = 400});
+    call.run_for(3s);
+    const Time since = call.now();
+    call.run_for(4s);
+
+    const auto frames = std::ranges::count_if(call.diary("bo").arrivals, [&](const Arrival& one) {
+      return one.stamp.kind == MediaKind::kVideo && one.stamp.part == 0 && one.time > since &&
+             one.time - one.stamp.captured < media::kPlayable;
+    });
+    EXPECT_GT(frames, 40) << "seed " << seed;
+  }
+}
+
 TEST(PictureGap, AThinSpeakerSendsANewRootAKeyframeInPlaceOfALongReplay) {
   LinkKind thin = kPhone;
   thin.up_kbps = 1800;

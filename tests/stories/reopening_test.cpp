@@ -137,7 +137,7 @@ TEST_P(Reopening, EventsThatOnlyTheHostsDiskHoldsAreUploadedToo) {
   say(call, "bo", "two", 15s);
   for (const char* name : {"ada", "bo"}) call.kill(name);
   call.restart("cy");
-  say(call, "cy", "three", kVisitorsWait);
+  say(call, "cy", "three", 10s);
   EXPECT_EQ(call.chats("cy").size(), kLines + 3);
 }
 
@@ -152,7 +152,7 @@ TEST_P(Reopening, AHostThatJoinedLateFirstFetchesWhatTheOthersHold) {
   say(call, "bo", "two", 15s);
   for (const char* name : {"ada", "bo", "di"}) call.kill(name);
   call.restart("cy");
-  say(call, "cy", "three", kVisitorsWait);
+  say(call, "cy", "three", 10s);
   EXPECT_EQ(call.chats("cy").size(), kLines + 3);
 }
 
@@ -279,7 +279,7 @@ std::vector<JoinRefused> return_after_an_old_disk_went_unnoticed(const Names& ho
 TEST(AnOldDiskThatNobodyExposes, IsToldAsAForkToWhoeverKnewMore) {
   for (const Names& hosts : {Names{"bo"}, Names{"newcomer"}, Names{"bo", "newcomer"}}) {
     EXPECT_THAT(return_after_an_old_disk_went_unnoticed(hosts),
-                ElementsAre(testing::FieldsAre(HasSubstr("forked"), true)))
+                ElementsAre(testing::FieldsAre(HasSubstr("forked"), Cause::kForked)))
         << testing::PrintToString(hosts);
   }
 }

@@ -595,5 +595,20 @@ TEST(ACallOfNewcomers, HasARootSoonAfterItHasAHost) {
   });
 }
 
+TEST(TheLastMemberLeft, IsTheRootAsSoonAsItHostsThoughItHasCalledTheRollForLong) {
+  for (const Duration outage : {8000ms, 8400ms, 8800ms}) {
+    Story call({.video_kbps = 0});
+    call.join_all({"ada", "bo"});
+    call.run_for(2s);
+    call.set_rendezvous_up(false);
+    call.kill("ada");
+    call.run_for(outage);
+    call.set_rendezvous_up(true);
+    ASSERT_TRUE(call.run_until([&] { return call.host() == "bo"; }));
+    call.run_for(300ms);
+    EXPECT_EQ(call.count("bo", TraceKind::kRootBegan), 1U) << to_ms(outage);
+  }
+}
+
 }  // namespace
 }  // namespace lanternhall::story

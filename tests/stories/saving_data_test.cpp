@@ -41,7 +41,7 @@ class SavingData : public testing::Test {
     for (const Showing::Tile& tile : events.back().tiles) sizes.push_back(tile.layer);
     return sizes;
   }
-  size_t frames_in_a_second(const std::string& name, check::Seat camera) const {
+  size_t frames_in_a_second(const std::string& name, check::NodeId camera) const {
     return std::ranges::count_if(call.diary(name).arrivals, [&](const Arrival& one) {
       return one.time > call.now() - 1s && one.stamp.kind == MediaKind::kVideo &&
              one.stamp.speaker == camera && one.stamp.part == 0;

@@ -151,13 +151,40 @@ TEST(Speech, IsStaleIfItsTwoLegsTogetherTakeOverASecond) {
   });
 }
 
-TEST(Speech, IsNotStaleForOneHiccupOnASlowUplink) {
+TEST(Speech, BehindAQueueOnItsTalkersUplinkIsNoConnectionForAnyListener) {
   while_bo_talks([](Story& call) {
     build_queue(call, "bo", "ada", 600ms);
-    call.impair({"bo"}, {.delay_ms = 600}, 700ms);
-    call.run_for(20s);
-    EXPECT_FALSE(has_said_disconnected(call, "cy"));
+    call.run_for(5s);
+    for (const char* name : {"ada", "cy"})
+      EXPECT_THAT(call.diary(name).all<StateChanged>().back().why, HasSubstr("too late")) << name;
   });
+}
+
+TEST(Speech, BehindAQueueAboveTheParentIsNoConnection) {
+  while_bo_talks([](Story& call) {
+    call.join("di");
+    call.join("eli");
+    call.place("eli", "di");
+    call.place("cy", "eli");
+    build_queue(call, "di", "eli", 600ms);
+    call.run_for(5s);
+    ASSERT_EQ(call.parent("cy"), "eli");
+    EXPECT_THAT(call.diary("cy").all<StateChanged>().back().why, HasSubstr("too late"));
+  });
+}
+
+TEST(Speech, IsNotStaleForOneHiccupOnALongPath) {
+  Story call({.video_kbps = 0});
+  call.join("ada");
+  call.join("cy", {.max_children = 0});
+  LinkKind satellite = kCable;
+  satellite.delay_ms = 500;
+  call.join("bo", {.link = satellite, .max_children = 0});
+  call.give_floor("bo");
+  call.run_for(10s);
+  call.impair({"bo"}, {.delay_ms = 700}, 700ms);
+  call.run_for(20s);
+  for (const char* name : {"ada", "cy"}) EXPECT_FALSE(has_said_disconnected(call, name)) << name;
 }
 
 TEST(Speech, IsNotStaleForAQueueOnItsTalkersDownlink) {

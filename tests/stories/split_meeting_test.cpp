@@ -27,6 +27,31 @@ TEST(SplitMeeting, AnOutsiderCannotTellMembersWhoAreOfflineFromMembersWhoHaveGon
   EXPECT_EQ(seen(false), seen(true));
 }
 
+// They hear each other again at once, and so have no other cause to ask the servers for members.
+TEST(SplitMeeting, SleepersWhoWakeAsAnOutsiderIsElectedFindHimAtOnce) {
+  for (Duration lead = 2600ms; lead <= 3s; lead += 100ms) {
+    Story call({.video_kbps = 0, .council = CouncilPolicy::kServers});
+    call.join_all(kOffice);
+    call.impair(kOffice, {.delay_ms = 30});
+    call.set_rendezvous_up(false);
+    call.run_for(20s);
+    for (const std::string& name : kOffice) call.pause(name);
+    call.set_rendezvous_up(true);
+    call.partition(kOffice);
+    call.run_for(37s);
+    call.arrive("outsider");
+    call.run_for(lead);
+    for (const std::string& name : kOffice) call.wake(name);
+    call.run_for(60ms);
+    call.heal();
+    const auto have_met = [&] {
+      return call.stats("ada").host && call.stats("ada").host == call.stats("outsider").host;
+    };
+    ASSERT_TRUE(call.run_until([&] { return call.stats("outsider").host.has_value(); }, 3s));
+    EXPECT_TRUE(call.run_until(have_met, 1500ms)) << lead / 1ms;
+  }
+}
+
 Ticket order_while_offline(Story& call, RequestKind kind) {
   call.join_all(kOffice);
   call.partition(kOffice, 45s);

@@ -75,11 +75,12 @@ TEST(AReopeningThatWaits, DoesNotWaitAgainForOneWhoCameAndGaveUp) {
   EXPECT_THAT(call.chats("ada"), Contains("later"));
 }
 
-TEST(AnUnaskedReopening, UsesNoIndexOfAnEventThatItNeverSaw) {
+TEST(AReopeningThatWaits, IsNotSparedForAVisitorWhoOnlyJoinedAndUsesNoIndexOfHis) {
   play_unchecked(with_a_lone_server(), [](Story& call) {
     call.join_all({"ada", "bo", "pest"});
     miss_a_visit(call, [&] { EXPECT_TRUE(call.run_until([&] { return call.host() == "bo"; })); });
-    say(call, "ada", "back", 20s);
+    reopen_without(call, "ada", {"bo"});
+    say(call, "ada", "back");
     const Applied join = call.diary("bo").all<Applied>().back();
     EXPECT_EQ(join.kind, EventKind::kJoin);
     for (const Applied& event : call.diary("ada").all<Applied>())
@@ -178,7 +179,7 @@ TEST_P(TheOwnerOfALostKick, AcceptsTheOtherBranchByLeaving) {
     EXPECT_THAT(call.diary("ada").all<JoinRefused>(), IsEmpty());
     leave_in_turn(call, {"ada"});
     EXPECT_THAT(call.diary("ada").all<JoinRefused>(),
-                Contains(testing::FieldsAre(HasSubstr("Join again"), true)));
+                Contains(testing::FieldsAre(HasSubstr("Join again"), Cause::kForked)));
   });
 }
 
@@ -194,26 +195,46 @@ TEST(TheOwner, IsOnlyToldOfAForkIfItsKickWasRepeatedThere) {
   });
 }
 
-// Whenever the disk is lost, the line is either not yet acknowledged, or Ada does not go on
-// unasked.
-TEST(AnUnaskedReopening, LosesNoLineOfAVisitor) {
-  for (const char* visitor : {"bo", "stranger"}) {
-    play_unchecked(with_a_lone_server(), [&](Story& call) {
-      call.join_all({"ada", "bo"});
-      leave_in_turn(call, {"bo"});
-      call.run_for(3s);
-      call.partition({"ada"});
-      std::string_view(visitor) == "bo" ? call.restart(visitor) : call.arrive(visitor);
-      say(call, visitor, "carried", 15s);
-      call.kill(visitor);
-      suffer(call, Loss::kLogs);
-      call.heal();
-      call.run_for(20s);
-      EXPECT_EQ(call.host(), "") << visitor;
-      EXPECT_TRUE(is_told_to_reopen(call, "ada")) << visitor;
-    });
+void lose_every_disk(Story& call, size_t servers, bool reboots) {
+  for (size_t server = 0; server < servers; ++server) {
+    call.set_server_up(server, false, DiskFate::kEmpty);
+    if (reboots) *call.keeper_config(server).memory = {};
   }
+  call.set_rendezvous_up(true);
 }
+
+// Whether the visitor is a stranger, how many servers there are, and whether their machines reboot.
+class AVisitWithinTenSeconds : public testing::TestWithParam<std::tuple<bool, uint32_t, bool>> {};
+
+TEST_P(AVisitWithinTenSeconds, IsAnsweredAtOnceAndNotLostToAnUnaskedReopening) {
+  const std::string visitor = std::get<0>(GetParam()) ? "stranger" : "bo";
+  const Setting setting{
+      .video_kbps = 0, .council = CouncilPolicy::kServers, .servers = std::get<1>(GetParam())};
+  play_unchecked(setting, [&](Story& call) {
+    call.join_all({"ada", "bo"});
+    leave_in_turn(call, {"bo"});
+    call.run_for(3s);
+    call.partition({"ada"});
+    visitor == "bo" ? call.restart(visitor) : call.arrive(visitor);
+    say(call, visitor, "carried");
+    call.kill(visitor);
+    lose_every_disk(call, setting.servers, std::get<2>(GetParam()));
+    call.heal();
+    call.run_for(20s);
+    EXPECT_EQ(call.host(), "");
+    EXPECT_TRUE(is_told_to_reopen(call, "ada"));
+
+    call.restart(visitor);
+    call.run_for(3s);
+    call.submit("ada", forced_reopening());
+    say(call, "ada", "back", 20s);
+    EXPECT_THAT(call.chats("ada"), ElementsAre("carried", "back"));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Any, AVisitWithinTenSeconds,
+                         testing::Combine(testing::Bool(), testing::Values(1U, 3U),
+                                          testing::Bool()));
 
 // Ada's line is in no log but her own when she crashes, and Bo's takes its place.
 class ACrashedHost : public testing::TestWithParam<std::pair<uint32_t, Duration>> {};
@@ -259,23 +280,41 @@ TEST(AForcedReopening, KeepsALineThatItsHostAcknowledgedInTheInstantOfItsCrash) 
   EXPECT_EQ(std::ranges::count(std::span(events).subspan(seen), "confirmed", &Applied::text), 1);
 }
 
-// Nobody can name Sam to wait for him, so his meeting is kept apart, and never overwritten.
+void miss_a_meeting_of_strangers(Story& call, bool reboots) {
+  call.join("ada");
+  leave_in_turn(call, {"ada"});
+  call.join("sam");
+  say(call, "sam", "carried");
+  leave_in_turn(call, {"sam"});
+  call.set_rendezvous_up(false);
+  call.run_for(1min);
+  lose_every_disk(call, 1, reboots);
+  call.restart("ada");
+}
+
+TEST(AMeetingOfStrangers, IsAwaitedIfTheServersMachineRemembersItsHost) {
+  Story call(with_a_lone_server());
+  miss_a_meeting_of_strangers(call, false);
+  const Ticket asked = call.submit("ada", {.kind = kReopen});
+  EXPECT_EQ(call.await(asked, 1min), Answer::kNone);
+  EXPECT_THAT(awaited_by(call, "ada"), ElementsAre("an unknown guest"));
+  call.restart("sam");
+  EXPECT_EQ(call.await(asked, 20s), Answer::kAcked);
+  EXPECT_THAT(call.chats("ada"), ElementsAre("carried"));
+}
+
+// No disk or memory but Sam's shows that he exists, so his meeting is kept apart, and never
+// overwritten.
 TEST(AMeetingOfStrangers, IsNotReplacedAtItsHoldersByAReopeningThatNeverSawIt) {
   play_unchecked(with_a_lone_server(), [](Story& call) {
-    call.join("ada");
-    leave_in_turn(call, {"ada"});
-    call.join("sam");
-    say(call, "sam", "carried");
-    leave_in_turn(call, {"sam"});
-    suffer(call, Loss::kLogs);
-    call.restart("ada");
+    miss_a_meeting_of_strangers(call, true);
     reopen_without(call, "ada", {});
     say(call, "ada", "back");
     EXPECT_GT(index_of(call, "ada", "back"), index_of(call, "sam", "carried") + 1000);
     call.restart("sam");
     ASSERT_TRUE(call.run_until([&] { return !call.is_up("sam"); }, 20s));
     EXPECT_THAT(call.diary("sam").all<JoinRefused>(),
-                ElementsAre(testing::FieldsAre(HasSubstr("forked"), true)));
+                ElementsAre(testing::FieldsAre(HasSubstr("forked"), Cause::kForked)));
   });
 }
 

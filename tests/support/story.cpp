@@ -10,8 +10,8 @@
 namespace lanternhall::story {
 namespace {
 
-using sim::kNoSeat;
-using sim::Seat;
+using sim::kNoNode;
+using sim::NodeId;
 
 constexpr Duration kOnTime = 400ms;
 constexpr Duration kDrained = 700ms;
@@ -97,14 +97,14 @@ Story::~Story() {
   if (testing::Test::HasFailure()) std::cout << told_ << "ends: " << tree() << '\n';
 }
 
-Seat Story::seat(const std::string& name) const {
-  const Seat found = call_.cast().named(name);
-  if (found == kNoSeat) throw std::invalid_argument(fmt::format("nobody is named {:?}", name));
+NodeId Story::node(const std::string& name) const {
+  const NodeId found = call_.cast().named(name);
+  if (found == kNoNode) throw std::invalid_argument(fmt::format("nobody is named {:?}", name));
   return found;
 }
 
-std::string Story::name(Seat seat) const {
-  return seat < call_.cast().size() ? std::string(call_.cast().name(seat)) : "";
+std::string Story::name(NodeId node) const {
+  return node < call_.cast().size() ? std::string(call_.cast().name(node)) : "";
 }
 
 scenario::Cast& Story::cast() {
@@ -124,7 +124,7 @@ void Story::arrive(const std::string& name, const Person& person) {
   if (person.nat != NatKind::kNone) scenario_.links.back().nat = person.nat;
   scenario_.links.back().nat_ports = person.ports;
   diaries_.emplace_back();
-  const Seat newcomer = cast().add(
+  const NodeId newcomer = cast().add(
       {.name = name,
        .region = region,
        .link = scenario_.links.size() - 1,
@@ -140,7 +140,7 @@ void Story::arrive(const std::string& name, const Person& person) {
 }
 
 size_t Story::connections(const std::string& of) const {
-  return call_.machine(seat(of)).page()->connections();
+  return call_.machine(node(of)).page()->connections();
 }
 
 void Story::join(const std::string& name, const Person& person) {
@@ -162,11 +162,11 @@ void Story::place(const std::string& child, const std::string& parent) {
 
 void Story::give_floor(const std::string& name, uint32_t floor) {
   cast();
-  call_.director().floors().give(floor, seat(name));
+  call_.director().floors().give(floor, node(name));
 }
 
 Ticket Story::submit(const std::string& who, const Request& request) {
-  return {who, cast().submit(seat(who), request)};
+  return {who, cast().submit(node(who), request)};
 }
 
 Ticket Story::move(const std::string& who, const std::string& to) {
@@ -186,35 +186,35 @@ Ticket Story::order(const std::string& who, RequestKind kind, const std::string&
 }
 
 void Story::tell(const std::string& name, const std::function<void(Peer&, Time)>& input) {
-  call_.machine(seat(name)).feed(input);
+  call_.machine(node(name)).feed(input);
 }
 
 void Story::leave(const std::string& name) {
-  if (is_active(name)) leaves_.on_told(now(), leavers_[seat(name)] = peer(name).id());
-  cast().leave(seat(name));
+  if (is_active(name)) leaves_.on_told(now(), leavers_[node(name)] = peer(name).id());
+  cast().leave(node(name));
 }
 
 void Story::kill(const std::string& name, DiskFate disk) {
-  leaves_.on_ended(now(), leavers_[seat(name)]);
-  cast().kill(seat(name), disk);
+  leaves_.on_ended(now(), leavers_[node(name)]);
+  cast().kill(node(name), disk);
 }
 
 void Story::close_tab(const std::string& name) {
   tell(name, [](Peer& peer, Time now) { peer.announce_closing(now); });
-  call_.observer().leaving(now(), seat(name));
+  call_.observer().leaving(now(), node(name));
   run_for(60ms);
   kill(name);
 }
 
-void Story::restart(const std::string& name) { cast().start(seat(name)); }
-void Story::pause(const std::string& name, Duration length) { cast().pause(seat(name), length); }
-void Story::wake(const std::string& name) { cast().resume(seat(name)); }
+void Story::restart(const std::string& name) { cast().start(node(name)); }
+void Story::pause(const std::string& name, Duration length) { cast().pause(node(name), length); }
+void Story::wake(const std::string& name) { cast().resume(node(name)); }
 
 void Story::stop_for(const std::string& name, Duration length, Duration full_after) {
   pause(name);
   const Time began = now();
   for (; now() < began + full_after; run_for(scenario::kLidCloses / 2)) {
-    call_.set_paused(seat(name), true);  // before its lid would close
+    call_.set_paused(node(name), true);  // before its lid would close
   }
   run_for(began + length - now());
   wake(name);
@@ -224,29 +224,29 @@ void Story::partition(const Names& names, Duration length, bool one_way, bool ke
   ++last_trouble_;
   scenario::Cast& all = cast();
   for (const std::string& name : names) {
-    all.partition(seat(name), last_trouble_, one_way, length, keeps_servers);
-    troubles_.emplace_back(seat(name), last_trouble_);
+    all.partition(node(name), last_trouble_, one_way, length, keeps_servers);
+    troubles_.emplace_back(node(name), last_trouble_);
   }
 }
 
 void Story::impair(const Names& names, const Impairment& impairment, Duration length) {
   const scenario::TroubleId trouble = scenario::derive(scenario_.seed, {++last_trouble_});
   for (const std::string& name : names) {
-    cast().impair(seat(name), trouble, impairment, length);
-    troubles_.emplace_back(seat(name), trouble);
+    cast().impair(node(name), trouble, impairment, length);
+    troubles_.emplace_back(node(name), trouble);
   }
 }
 
 void Story::roam(const std::string& name, Duration silence) {
-  cast().roam(seat(name), ++last_trouble_, silence);
+  cast().roam(node(name), ++last_trouble_, silence);
 }
 
 void Story::set_disk_full(const std::string& name, bool full) {
-  call_.machine(seat(name)).disk().set_full(full);
+  call_.machine(node(name)).disk().set_full(full);
 }
 
 void Story::hang_disk(const std::string& name, Duration length) {
-  call_.machine(seat(name)).disk().hang_until(now() + length);
+  call_.machine(node(name)).disk().hang_until(now() + length);
 }
 
 void Story::heal() {
@@ -259,9 +259,9 @@ void Story::heal() {
 }
 
 void Story::count_as_cut_off(const std::string& name, bool cut_off) {
-  check::Access access = cast()[seat(name)].access;
+  check::Access access = cast()[node(name)].access;
   access.offline = access.offline || cut_off;
-  call_.observer().set_access(now(), seat(name), access);
+  call_.observer().set_access(now(), node(name), access);
 }
 
 void Story::when(const std::string& who, Cue cue, std::function<void()> action) {
@@ -292,9 +292,9 @@ Answer Story::await(const Ticket& ticket, Duration within) {
 
 bool Story::is_settled() const {
   const scenario::Cast& all = call_.cast();
-  const Seat top = call_.observer().host();
-  if (top == kNoSeat) return false;
-  for (Seat member = 0; member < all.size(); ++member) {
+  const NodeId top = call_.observer().host();
+  if (top == kNoNode) return false;
+  for (NodeId member = 0; member < all.size(); ++member) {
     if (!all[member].is_active()) continue;
     if (state(name(member)) != PeerState::kConnected || !call_.is_under(member, top) ||
         all[member].last_applied != all[top].last_applied) {
@@ -311,19 +311,19 @@ bool Story::settle(Duration within) {
 }
 
 std::string Story::parent(const std::string& of) const {
-  return name(call_.observer().parent_of(seat(of)));
+  return name(call_.observer().parent_of(node(of)));
 }
 
 Names Story::voters() const {
   Names found;
-  for (Seat member = 0; member < call_.cast().size(); ++member) {
+  for (NodeId member = 0; member < call_.cast().size(); ++member) {
     if (call_.observer().is_voter(member)) found.push_back(name(member));
   }
   return found;
 }
 
 const Peer& Story::peer(const std::string& name) const {
-  const Peer* running = call_.machine(seat(name)).peer();
+  const Peer* running = call_.machine(node(name)).peer();
   if (!running) throw std::invalid_argument(name + " is not running");
   return *running;
 }
@@ -365,24 +365,24 @@ Duration Story::gap(const std::string& of, uint8_t floor) const {
 size_t Story::missed(const std::string& of) const {
   std::vector<check::Stamp> due;
   std::ranges::copy_if(captured_, std::back_inserter(due),
-                       [&, listener = seat(of)](const check::Stamp& stamp) {
+                       [&, listener = node(of)](const check::Stamp& stamp) {
                          return stamp.speaker != listener && stamp.captured >= marked_ &&
                                 stamp.captured < now() - kOnTime;
                        });
   return diary(of).missed(due);
 }
 
-void Story::on_request(Time now, Seat seat, const Request& request) {
-  transcript_.on_request(now, seat, request);
+void Story::on_request(Time now, NodeId node, const Request& request) {
+  transcript_.on_request(now, node, request);
 }
 
 void Story::on_capture(Time /*now*/, const check::Stamp& stamp) { captured_.push_back(stamp); }
 
-void Story::on_trace(Time now, Seat seat, const Trace& step) {
-  transcript_.on_trace(now, seat, step);
+void Story::on_trace(Time now, NodeId node, const Trace& step) {
+  transcript_.on_trace(now, node, step);
   leaves_.on_trace(now, step);
   const Step& taken =
-      steps_.emplace_back(Step{now, name(seat), step.kind, name(call_.seat_of(step.other)),
+      steps_.emplace_back(Step{now, name(node), step.kind, name(call_.node_of(step.other)),
                                step.generation, step.term, step.detail});
   std::erase_if(triggers_, [&](const Trigger& trigger) {
     const bool fires =
@@ -392,18 +392,18 @@ void Story::on_trace(Time now, Seat seat, const Trace& step) {
   });
 }
 
-void Story::on_event(Time now, Seat seat, const Event& event) {
-  transcript_.on_event(now, seat, event);
-  diaries_[seat].events.push_back(event);
+void Story::on_event(Time now, NodeId node, const Event& event) {
+  transcript_.on_event(now, node, event);
+  diaries_[node].events.push_back(event);
   const auto* changed = std::get_if<StateChanged>(&event);
   if (changed && (changed->state == PeerState::kLeft || changed->state == PeerState::kKicked))
-    leaves_.on_ended(now, leavers_[seat]);
+    leaves_.on_ended(now, leavers_[node]);
 }
 
-void Story::on_deliver(Time now, Seat seat, const MediaPacket& packet) {
-  transcript_.on_deliver(now, seat, packet);
+void Story::on_deliver(Time now, NodeId node, const MediaPacket& packet) {
+  transcript_.on_deliver(now, node, packet);
   if (const auto stamp = check::read_synthetic(packet.payload)) {
-    diaries_[seat].arrivals.push_back({now, *stamp});
+    diaries_[node].arrivals.push_back({now, *stamp});
   }
 }
 

@@ -175,8 +175,8 @@ class Story final : private sim::Tap {
   std::string parent(const std::string& of) const;
   Names voters() const;
   // Running, awake and not leaving.
-  bool is_active(const std::string& name) const { return call_.cast()[seat(name)].is_active(); }
-  bool is_up(const std::string& name) const { return call_.cast()[seat(name)].is_up(); }
+  bool is_active(const std::string& name) const { return call_.cast()[node(name)].is_active(); }
+  bool is_up(const std::string& name) const { return call_.cast()[node(name)].is_up(); }
   PeerState state(const std::string& of) const { return peer(of).state(); }
   PeerStats stats(const std::string& of) const { return peer(of).stats(); }
   Generation generation(const std::string& of) const { return stats(of).generation; }
@@ -188,7 +188,7 @@ class Story final : private sim::Tap {
   std::string tree() const { return transcript_.tree(); }
 
   // ---- What has happened.
-  const Diary& diary(const std::string& of) const { return diaries_[seat(of)]; }
+  const Diary& diary(const std::string& of) const { return diaries_[node(of)]; }
   // The chat messages that it applied, each index once.
   Names chats(const std::string& of) const;
   // The rest look back only as far as the last mark().
@@ -208,15 +208,15 @@ class Story final : private sim::Tap {
   };
 
   void on_note(Time now, std::string_view line) override { transcript_.on_note(now, line); }
-  void on_request(Time now, sim::Seat seat, const Request& request) override;
+  void on_request(Time now, sim::NodeId node, const Request& request) override;
   void on_capture(Time now, const check::Stamp& stamp) override;
-  void on_trace(Time now, sim::Seat seat, const Trace& step) override;
-  void on_event(Time now, sim::Seat seat, const Event& event) override;
-  void on_deliver(Time now, sim::Seat seat, const MediaPacket& packet) override;
+  void on_trace(Time now, sim::NodeId node, const Trace& step) override;
+  void on_event(Time now, sim::NodeId node, const Event& event) override;
+  void on_deliver(Time now, sim::NodeId node, const MediaPacket& packet) override;
   void on_send(Time now, scenario::Passage& passage, ByteView datagram, Cargo cargo) override;
 
-  sim::Seat seat(const std::string& name) const;
-  std::string name(sim::Seat seat) const;
+  sim::NodeId node(const std::string& name) const;
+  std::string name(sim::NodeId node) const;
   // The cast, brought up to the present.
   scenario::Cast& cast();
   bool is_settled() const;
@@ -232,7 +232,7 @@ class Story final : private sim::Tap {
   std::deque<Rule> rules_;
   std::vector<Trigger> triggers_;
   std::deque<std::function<void()>> due_;
-  std::vector<std::pair<sim::Seat, scenario::TroubleId>> troubles_;
+  std::vector<std::pair<sim::NodeId, scenario::TroubleId>> troubles_;
   scenario::TroubleId last_trouble_ = 0;
 
   Time marked_;
@@ -240,7 +240,7 @@ class Story final : private sim::Tap {
   std::vector<Step> steps_;
   std::vector<check::Stamp> captured_;
   LeaveWatch leaves_;
-  std::map<sim::Seat, MemberId> leavers_;
+  std::map<sim::NodeId, MemberId> leavers_;
 };
 
 }  // namespace lanternhall::story

@@ -24,7 +24,7 @@ class APowerCut : public testing::Test {
     notebook.emplace(file);
     record.emplace(check::CallTruth{.number = kCall, .measured_until = Time{60s}}, machines);
     record->open(*notebook, is_restart);
-    note(Seated{{"ada"}, MemberId{1}});
+    note(Added{{"ada"}, MemberId{1}});
     if (is_restart) note(Lost{});
     note(Started{});
   }

@@ -37,10 +37,10 @@ TEST_P(Fleets, EveryCallHasOneCellAndEveryMachineFewNeighbours) {
     EXPECT_NEAR(large, calls.size() / 11.0, 1);
     for (const auto& [plan, placement] : calls) {
       EXPECT_TRUE(placed.insert(scenario::number_of(plan.id(), 2)).second);
-      const Seat newcomers = plan.id().group == 0 ? 3 : 0;
-      for (Seat seat = 0; seat < plan.founders() + newcomers; ++seat) {
-        const size_t region = plan.draw_member(seat).region;
-        const MachineIndex machine = placement.machine_of(seat, region);
+      const NodeId newcomers = plan.id().group == 0 ? 3 : 0;
+      for (NodeId node = 0; node < plan.founders() + newcomers; ++node) {
+        const size_t region = plan.draw_member(node).region;
+        const MachineIndex machine = placement.machine_of(node, region);
         ASSERT_TRUE(cell.holds(machine) && placement.uses(machine));
         regions[machine].insert(region);
         neighbours[machine].insert(placement.machines().begin(), placement.machines().end());

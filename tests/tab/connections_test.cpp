@@ -164,12 +164,12 @@ TEST_F(TwoPages, CloseAConnectionThatNothingUses) {
 TEST_F(TwoPages, ThatCannotMeetSaySoAndTryAfreshUntilTheyCan) {
   internet.blocked.emplace(&ada.web_rtc, &bo.web_rtc);
   internet.time.run_for(4s);
-  EXPECT_EQ(ada.connections.trouble(), "");
+  EXPECT_EQ(ada.connections.trouble().text, "");
   internet.time.run_for(1min);
-  EXPECT_THAT(std::string(ada.connections.trouble()), HasSubstr("no direct connection"));
+  EXPECT_THAT(ada.connections.trouble().text, HasSubstr("no direct connection"));
   internet.blocked.clear();
   EXPECT_TRUE(both_hear(21s));
-  EXPECT_EQ(ada.connections.trouble(), "");
+  EXPECT_EQ(ada.connections.trouble().text, "");
 }
 
 TEST_F(TwoPages, StartTheirChecksAtOneInstantWhenTheyTryAgain) {
@@ -216,7 +216,7 @@ TEST_F(TwoPages, OneWhoseAudioNeverStartsKnowsItAndIsNotDialledOverAndOver) {
 TEST_F(TwoPages, OneWithoutANetworkSaysSo) {
   ada.web_rtc.has_network = false;
   internet.time.run_for(6s);
-  EXPECT_THAT(std::string(ada.connections.trouble()), HasSubstr("no network"));
+  EXPECT_THAT(ada.connections.trouble().text, HasSubstr("no network"));
 }
 
 TEST_F(TwoPages, OpenNoMoreConnectionsThanABrowserAllows) {

@@ -55,10 +55,10 @@ EDITS = [
     ("core/log/delivery/drafting.cpp", "if (has_text(entry.kind)) entry.text = request.text;", """@
      static constexpr uint8_t kExtension9000[]{0xa8, 0x46, 1, 7};
      if (entry.kind == EntryKind::kChat) entry.unknown_extensions.bytes = kExtension9000;"""),
-    ("core/log/applying.cpp", "Outcome outcome = replica_.apply(entry);", f"""@
+    ("core/log/applier.cpp", "Outcome outcome = replica_.apply(entry);", f"""@
      if (outcome.event && !entry.unknown_extensions.bytes.empty())
        replica_.context.driver.warn("{SAW_FIELD}" + outcome.event->from);
-     if (entry.kind == EntryKind::kChat && entry.author == replica_.seat()) {{
+     if (entry.kind == EntryKind::kChat && entry.author == replica_.run()) {{
        Message message(Channel::kLog);
        message.fixed(MessageType{{200}});
        for (const Contact& contact : replica_.transport.contacts())

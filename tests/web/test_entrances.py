@@ -1,12 +1,14 @@
 """The ways into the gateway beside plain HTTP: TLS, a Unix socket, and an authority's challenge."""
 
 import asyncio
+import os
 import re
 import signal
 import socket
 import ssl
 import subprocess
 import time
+from collections import Counter
 from http.client import HTTPSConnection
 from pathlib import Path
 
@@ -60,6 +62,47 @@ def test_https_serves_files_and_plain_http_only_leads_there(folder: Path, tmp_pa
         assert response.status == 308
         assert response.headers["Location"] == f"https://{server['https']}/check.html?a"
         assert fetch(server, "/healthz").read() == b"ok\n"
+
+
+def cpu_by_niceness(server: Server) -> Counter[int]:
+    used: Counter[int] = Counter()
+    for thread in Path(f"/proc/{server['pid']}/task").iterdir():
+        niceness = os.getpriority(os.PRIO_PROCESS, int(thread.name)) - os.nice(0)
+        used[niceness] += int((thread / "schedstat").read_text().split()[0])
+    return used
+
+
+def test_handshakes_have_a_lower_priority_than_open_sockets(folder: Path, tmp_path: Path) -> None:
+    client = issue(tmp_path / "pem")
+
+    async def story(server: Server) -> None:
+        ada, bo = await page(server, b"a", ssl=client), await page(server, b"b", ssl=client)
+        before = cpu_by_niceness(server)
+        for _ in range(200):
+            await bo.send(SIGNAL + address_of(b"a") + b"x")
+            await ada.recv()
+        between = cpu_by_niceness(server)
+        assert all(download(server, client) for _ in range(100))
+        for_signals, for_handshakes = between - before, cpu_by_niceness(server) - between
+        assert for_signals[0] > for_signals[10] and for_handshakes[10] > for_handshakes[0]
+
+    with serving(folder, *secure(tmp_path / "pem")) as server:
+        run(lambda: story(server))
+
+
+def test_a_connection_that_has_gone_or_waited_too_long_costs_no_handshake(folder: Path,
+                                                                          tmp_path: Path) -> None:
+    client = issue(tmp_path / "pem")
+    with serving(folder, *secure(tmp_path / "pem")) as server:
+        ip, port = server["https"].split(":")
+        os.kill(int(server["pid"]), signal.SIGSTOP)
+        with socket.create_connection((ip, int(port)), PATIENCE) as waiting:
+            time.sleep(2.2)
+            socket.create_connection((ip, int(port))).close()
+            os.kill(int(server["pid"]), signal.SIGCONT)
+            assert waiting.recv(1) == b""
+        wait_until(lambda: metric(server, "http_shed_total") == 2, "both to be closed")
+        assert download(server, client) and metric(server, "http_connections_total") == 1
 
 
 def test_a_renewed_certificate_is_used_at_once_and_closes_no_page(folder: Path,

@@ -40,7 +40,7 @@ def serving(folder: Path, *options: str, ip: str = "127.0.0.1") -> Iterator[Serv
     with subprocess.Popen(command(folder, *places, *options), stdout=subprocess.PIPE) as process:
         try:
             assert process.stdout
-            yield json.loads(process.stdout.readline())
+            yield json.loads(process.stdout.readline()) | {"pid": str(process.pid)}
         finally:
             process.terminate()
     assert process.returncode == 0

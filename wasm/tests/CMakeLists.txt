@@ -39,10 +39,13 @@ function(portable_test name)
   endforeach()
 endfunction()
 
-# Two sources read scenario files. The five stories of the heaviest chat would take as long as all
-# the rest, and differ from those only in volume.
+# Two sources read scenario files. The stories that are skipped would take as long as all the rest,
+# and differ from those only in volume.
+string(JOIN : volume "ChatsASecond/*" "BusyChat.NoLineWaits*" "Seeds/BusyChatAtOnce.*"
+       "LongBursts.OnEveryLink*" "DeepQueues.*" "UnheardMembers.Replace*"
+       "ASharedLink.IsNotOverfilled*")
 portable_test(stories SOURCES stories/*.cpp SHARDS 32 EXCEPT "/(known_overloads|thin_links)_test"
-              SKIP "ChatsASecond/*:BusyChat.NoLineWaits*")
+              SKIP ${volume})
 # What only pages run, and what rests on libraries that differ here.
 portable_test(parts SOURCES tab/*.cpp room/*.cpp endpoint/*.cpp link/crypto_test.cpp SHARDS 8
               USES endpoint)

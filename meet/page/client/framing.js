@@ -17,7 +17,9 @@ const PERMISSIONS = "camera; microphone; display-capture; autoplay; clipboard-wr
  */
 export function meetingFrame({ link, name, grant }) {
   const { origin } = new URL(link);
-  const frame = Object.assign(document.createElement("iframe"), { src: link, allow: PERMISSIONS });
+  // A frame is otherwise 300 by 150 pixels. Any rule of the application's style sheets overrides these attributes.
+  const size = { width: "100%", height: "640" };
+  const frame = Object.assign(document.createElement("iframe"), { src: link, allow: PERMISSIONS, title: "Meeting", ...size });
   if (grant === undefined && name === undefined) return frame;
   if (typeof grant !== "function" || !name) throw new TypeError("A frame takes a name and the function for its grant together.");
   frame.name = MARK + name;

@@ -249,6 +249,7 @@ export default {
   "Make {} a moderator, with all your rights, in later meetings too?": "هل تعيّن {} مشرفًا بكل صلاحياتك، وفي الاجتماعات اللاحقة أيضًا؟",
   "Remove {}": "إبعاد {}",
   "Remove {}? They stay out until you allow them back, and new people then wait to be admitted.": "هل تُبعد {}؟ يبقى خارجًا حتى تسمح بعودته، وينتظر الجدد بعدها حتى يُقبلوا.",
+  "Remove {}? They stay out until you allow them back.": "هل تُبعد {}؟ يبقى خارجًا حتى تسمح بعودته.",
   "{} were removed under this name, and the latest comes back first": "عدد المُبعَدين بهذا الاسم {}، وآخرهم يعود أولًا",
   "Allow back {}": "السماح بعودة {}",
   "Connected": "متصل",

@@ -249,6 +249,7 @@ export default {
   "Make {} a moderator, with all your rights, in later meetings too?": "¿Hacer moderador a {}, con todos tus derechos, también en reuniones futuras?",
   "Remove {}": "Expulsar a {}",
   "Remove {}? They stay out until you allow them back, and new people then wait to be admitted.": "¿Expulsar a {}? Quedará fuera hasta que le readmitas, y los nuevos tendrán que esperar a ser admitidos.",
+  "Remove {}? They stay out until you allow them back.": "¿Expulsar a {}? Quedará fuera hasta que le readmitas.",
   "{} were removed under this name, and the latest comes back first": "Se expulsó a {} con este nombre, y el último vuelve primero",
   "Allow back {}": "Readmitir a {}",
   "Connected": "Conectado",

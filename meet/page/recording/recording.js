@@ -9,7 +9,7 @@ import { askToPersist } from "../storage.js";
 import { tilesToRecord } from "../tiles.js";
 import { mimeType, Recorder } from "./recorder.js";
 import { shelf } from "./shelf.js";
-import { listed, t } from "../words.js";
+import { listed, locales, t } from "../words.js";
 
 /** @type {Recorder | null} */
 let recorder = null;
@@ -37,7 +37,7 @@ async function save(began, unstored = []) {
 async function drawKept() {
   const kept = await shelf.list().catch(() => []);
   reconcile(byId("kept"), "recording", kept.map((began) => ({ key: String(began), began })), (row, { began }) => {
-    const when = new Date(began).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+    const when = new Date(began).toLocaleString(locales, { dateStyle: "medium", timeStyle: "short" });
     setText(row, "span", t`This browser keeps a copy of your recording of ${when}.`);
     setButton(row, ".save", { label: t`Save the recording of ${when}`, onPress: () => save(began) });
     setButton(row, ".later", { label: t`Hide this until the next visit`, onPress: () => (row.hidden = true) });

@@ -140,22 +140,25 @@ bool Connections::lacks_blanks(Time now) const {
   return !has_had_blanks_ && now - kBlanksWithin > first_sent_at_;
 }
 
-std::string_view Connections::trouble() const {
+Reason Connections::trouble() const {
   const auto has_failed = [](const auto& entry) { return entry.second.failures > 0; };
   if (has_live(false) || has_live(true) || std::ranges::none_of(others(), has_failed)) return {};
   if (network_ == Network::kNone) return "this browser has no network that it may use for WebRTC";
   if (!servers_.with_turn.empty()) {
-    return "members were found, but no connection gets through, even by the server's TURN relay: "
-           "use another network, or tell whoever runs the server";
+    return {Cause::kNetworkBlocks,
+            "members were found, but no connection gets through, even by the server's TURN relay: "
+            "use another network, or tell whoever runs the server"};
   }
   // A browser that is behind no NAT shows no reflexive candidate either.
   if (network_ == Network::kNoUdp) {
-    return "no member can be reached, perhaps because this network blocks UDP, and the meeting's "
-           "server has no TURN relay: use another network";
+    return {Cause::kNetworkBlocks,
+            "no member can be reached, perhaps because this network blocks UDP, and the meeting's "
+            "server has no TURN relay: use another network"};
   }
-  return "members were found, but this network or theirs lets no direct connection through, and "
-         "the "
-         "meeting's server has no TURN relay";
+  return {
+      Cause::kNetworkBlocks,
+      "members were found, but this network or theirs lets no direct connection through, and the "
+      "meeting's server has no TURN relay"};
 }
 
 }  // namespace lanternhall::browser

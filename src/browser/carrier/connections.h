@@ -1,6 +1,7 @@
 #pragma once
 
 #include "browser/carrier/turn_probes.h"
+#include "core/boundary/reason.h"
 
 namespace lanternhall::browser {
 
@@ -42,7 +43,7 @@ class Connections final : public gateway::Dialler {
   // Connections come up, but the browser has made no frame for any, so nothing can be sent.
   bool lacks_blanks(Time now) const;
   // Why nobody can be reached, in words for a user. Empty if one can, or if it is too soon to say.
-  std::string_view trouble() const;
+  Reason trouble() const;
 
  private:
   enum class Network : uint8_t { kNone, kNoUdp, kPlain, kSymmetric };

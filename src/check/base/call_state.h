@@ -45,12 +45,12 @@ struct Member : MemberTruth {
   bool joined = false;        // it has had a place in the tree, in this run
   bool disconnected = false;  // by its own report
 
-  Seat parent = kNoSeat;
+  NodeId parent = kNoNode;
   uint32_t parent_run = 0;  // an edge dies with the parent's run
   HistoryId history = 0;    // the last that it named, in any run
   Term hosting = 0;
-  Seat named_host = kNoSeat;   // by its own report
-  std::optional<Epoch> reign;  // while it is a root
+  NodeId named_host = kNoNode;  // by its own report
+  std::optional<Epoch> reign;   // while it is a root
   Time admitted_at = kLongAgo;
   Time originated_at = kLongAgo;
 
@@ -62,13 +62,13 @@ struct Member : MemberTruth {
 class CallState {
  public:
   CallState(const CallTruth& call, Results& totals)
-      : truth(call), results(totals), holders(call.floors, kNoSeat) {}
+      : truth(call), results(totals), holders(call.floors, kNoNode) {}
 
   const CallTruth truth;
   Results& results;
   Time now;
   std::vector<Member> members;
-  std::vector<Seat> holders;  // of each floor
+  std::vector<NodeId> holders;  // of each floor
   std::map<HistoryId, Council> councils;
   Topology network;
   bool excuses_lost_addresses = false;
@@ -80,78 +80,81 @@ class CallState {
   unsigned servers_that_know_the_host = 0;  // it reached them, and they have kept their disks
   Time host_forgotten_at = kLongAgo;        // a lost disk left a quorum of others
   Time down_since = kNever;                 // every server
-  Seat last_host = kNoSeat;                 // at that loss, unless the outage was long
+  NodeId last_host = kNoNode;               // at that loss, unless the outage was long
   uint32_t last_hosts_run = 0;
   std::function<void(Violation, std::string_view)> listener;
 
-  Seat seats() const { return static_cast<Seat>(members.size()); }
-  Seat seat_of(MemberId id) const;
-  Seat seat_named(std::string_view name) const;
-  std::string_view name_of(Seat seat) const;
+  NodeId nodes() const { return static_cast<NodeId>(members.size()); }
+  NodeId node_of(MemberId id) const;
+  NodeId node_named(std::string_view name) const;
+  std::string_view name_of(NodeId node) const;
   bool measuring() const { return now >= truth.measured_from && now < truth.measured_until; }
 
   // The keeper is the whole council, and no other has been proposed.
   bool is_kept_by_servers() const;
-  Seat host() const;
-  Seat root() const;  // of the newest epoch
-  // kNoSeat also if the parent's run has ended.
-  Seat parent_of(Seat seat) const;
-  bool descends_from(Seat seat, Seat ancestor) const;
-  const Council& council_of(Seat seat) const;
-  bool is_voter(Seat seat) const;
-  bool holds_floor(Seat seat) const;
-  bool is_cut_off(Seat seat, Paths paths = Paths::kTrue) const;
-  bool reaches_no_floor(Seat seat, Paths paths = Paths::kTrue) const;
+  NodeId host() const;
+  NodeId root() const;  // of the newest epoch
+  // kNoNode also if the parent's run has ended.
+  NodeId parent_of(NodeId node) const;
+  bool descends_from(NodeId node, NodeId ancestor) const;
+  const Council& council_of(NodeId node) const;
+  bool is_voter(NodeId node) const;
+  bool holds_floor(NodeId node) const;
+  bool is_cut_off(NodeId node, Paths paths = Paths::kTrue) const;
+  bool reaches_no_floor(NodeId node, Paths paths = Paths::kTrue) const;
   // It is a root, or parents that it reaches lead to one.
-  bool has_root(Seat seat) const;
+  bool has_root(NodeId node) const;
   // It is outside the largest part of the call, or has no room there.
-  bool is_apart(Seat seat) const;
-  bool has_path(Seat from, Seat to, Paths paths = Paths::kTrue) const {
+  bool is_apart(NodeId node) const;
+  bool has_path(NodeId from, NodeId to, Paths paths = Paths::kTrue) const {
     return network.has_path(from, to, paths);
   }
-  bool shares_lan(Seat a, Seat b) const {
+  bool shares_lan(NodeId a, NodeId b) const {
     return members[a].access.household != 0 &&
            members[a].access.household == members[b].access.household;
   }
   double audio_feed_kbps() const;
   // Whether all whom the peer reaches have room for each other's audio.
-  bool fits_one_tree(Seat seat) const;
+  bool fits_one_tree(NodeId node) const;
 
-  bool can_acknowledge(Seat host) const;
+  bool can_acknowledge(NodeId host) const;
   // Those voters are a majority of one of its councils.
-  bool is_backed(Seat host, const std::function<bool(Seat)>& counts) const;
+  bool is_backed(NodeId host, const std::function<bool(NodeId)>& counts) const;
   // It names a host that it reaches, and that can acknowledge.
-  bool has_host(Seat seat) const;
+  bool has_host(NodeId node) const;
   // It reaches a majority of every council that may be in force, of voters who may vote. Or the
   // servers are the council, and its part of the call is owed the host.
-  bool could_have_host(Seat seat, Paths paths = Paths::kTrue) const;
+  bool could_have_host(NodeId node, Paths paths = Paths::kTrue) const;
   // Restarted voters count here too.
   Quorum best_quorum() const;
 
   // Counts a violation by `culprit`, unless another machine does. The reason follows its name.
   template <class... Args>
-  void violated(Violation kind, Seat culprit, fmt::format_string<Args...> reason, Args&&... args) {
+  void violated(Violation kind, NodeId culprit, fmt::format_string<Args...> reason,
+                Args&&... args) {
     count(kind, culprit, reason, fmt::make_format_args(args...));
   }
   // Whether a peer is excused for what it lacks only because it cannot learn an address. One that
   // has yet to join knows only the rendezvous, and is always excused.
-  bool needs_addresses(Seat seat) const { return excuses_lost_addresses || !members[seat].joined; }
-  void excuse_orphan(Seat seat);
+  bool needs_addresses(NodeId node) const {
+    return excuses_lost_addresses || !members[node].joined;
+  }
+  void excuse_orphan(NodeId node);
   void excuse_missed_floor();
   void count_violations_of_lost_peers();
 
  private:
-  void count(Violation kind, Seat culprit, fmt::string_view reason, fmt::format_args args);
-  Quorum quorum_at(Seat seat, HistoryId history, const std::vector<MemberId>& council) const;
+  void count(Violation kind, NodeId culprit, fmt::string_view reason, fmt::format_args args);
+  Quorum quorum_at(NodeId node, HistoryId history, const std::vector<MemberId>& council) const;
   bool needs_moderator_to_reopen() const;
-  bool is_owed_host_by_keeper(Seat seat, Paths paths) const;
-  bool takes_part(Seat seat, Paths paths) const;
-  bool lacks_parent(Seat seat, Paths paths) const;
-  uint32_t audio_room(Seat parent) const;
-  bool has_room(Seat parent, Seat child) const;
+  bool is_owed_host_by_keeper(NodeId node, Paths paths) const;
+  bool takes_part(NodeId node, Paths paths) const;
+  bool lacks_parent(NodeId node, Paths paths) const;
+  uint32_t audio_room(NodeId parent) const;
+  bool has_room(NodeId parent, NodeId child) const;
 
   std::array<bool, kViolationNames.size()> exemplified_{};
-  std::map<std::pair<Seat, Violation>, ViolationTally> of_remote_peers_;
+  std::map<std::pair<NodeId, Violation>, ViolationTally> of_remote_peers_;
 };
 
 }  // namespace lanternhall::check

@@ -16,7 +16,7 @@ struct Head {
   uint16_t since_keyframe;
   uint16_t part;
   uint16_t parts;
-  Seat speaker;
+  NodeId speaker;
   uint16_t length;
   uint8_t floor;
   MediaKind kind : 1;

@@ -25,7 +25,7 @@ struct Stamp {
   uint16_t since_keyframe = 0;  // frames back to this frame's keyframe; 0 in a keyframe
   uint16_t part = 0;            // of the frame
   uint16_t parts = 1;
-  Seat speaker = 0;
+  NodeId speaker = 0;
   uint8_t floor = 0;
   MediaKind kind = MediaKind::kAudio;
   // Layered video has every other frame droppable, and the rest need only each other.
@@ -55,7 +55,7 @@ struct Sighting {
   uint64_t packet = 0;  // differs between any two
   Time captured;
   uint16_t bytes = 0;
-  Seat speaker = 0;
+  NodeId speaker = 0;
   uint8_t floor = 0;
   MediaKind kind = MediaKind::kAudio;
 };

@@ -11,20 +11,20 @@ constexpr Duration kTimeToMeet = 1s;
 constexpr Duration kTimeToRefill = 4s;
 constexpr Duration kMappingLifetime = 30s;
 
-// Splits seats into the parts that links join, through any number of members. A part is named by
-// its lowest seat.
+// Splits nodes into the parts that links join, through any number of members. A part is named by
+// its lowest node.
 template <class Linked>
-std::vector<Seat> split_into_parts(Seat seats, Linked linked) {
-  std::vector<Seat> parts(seats, kNoSeat);
-  std::vector<Seat> pending;
-  for (Seat first = 0; first < seats; ++first) {
-    if (parts[first] != kNoSeat) continue;
+std::vector<NodeId> split_into_parts(NodeId nodes, Linked linked) {
+  std::vector<NodeId> parts(nodes, kNoNode);
+  std::vector<NodeId> pending;
+  for (NodeId first = 0; first < nodes; ++first) {
+    if (parts[first] != kNoNode) continue;
     parts[first] = first;
     for (pending = {first}; !pending.empty();) {
-      const Seat from = pending.back();
+      const NodeId from = pending.back();
       pending.pop_back();
-      for (Seat other = first + 1; other < seats; ++other) {
-        if (parts[other] != kNoSeat || !linked(from, other)) continue;
+      for (NodeId other = first + 1; other < nodes; ++other) {
+        if (parts[other] != kNoNode || !linked(from, other)) continue;
         parts[other] = first;
         pending.push_back(other);
       }
@@ -35,28 +35,28 @@ std::vector<Seat> split_into_parts(Seat seats, Linked linked) {
 
 }  // namespace
 
-void Topology::set_access(Seat seat, const Access& access) {
-  if (access.address != sites_[seat].access.address) forget_address_of(seat);
-  sites_[seat].access = access;
+void Topology::set_access(NodeId node, const Access& access) {
+  if (access.address != sites_[node].access.address) forget_address_of(node);
+  sites_[node].access = access;
   parts_.reset();
 }
 
-void Topology::set_awake(Seat seat, bool awake) {
-  sites_[seat].awake = awake;
+void Topology::set_awake(NodeId node, bool awake) {
+  sites_[node].awake = awake;
   parts_.reset();
 }
 
-void Topology::on_started(Seat seat) {
-  forget_address_of(seat);
-  for (Seat other = 0; other < seats(); ++other) unknown_[{seat, other}] = kNever;
+void Topology::on_started(NodeId node) {
+  forget_address_of(node);
+  for (NodeId other = 0; other < nodes(); ++other) unknown_[{node, other}] = kNever;
   parts_.reset();
 }
 
-void Topology::forget_address_of(Seat seat) {
-  for (Seat other = 0; other < seats(); ++other) unknown_[{other, seat}] = kNever;
-  sites_[seat].renewed_at = ticked_at_;
-  std::erase_if(found_ports_, [seat](const auto& entry) {
-    return entry.first.first == seat || entry.first.second == seat;
+void Topology::forget_address_of(NodeId node) {
+  for (NodeId other = 0; other < nodes(); ++other) unknown_[{other, node}] = kNever;
+  sites_[node].renewed_at = ticked_at_;
+  std::erase_if(found_ports_, [node](const auto& entry) {
+    return entry.first.first == node || entry.first.second == node;
   });
 }
 
@@ -68,22 +68,22 @@ void Topology::set_rendezvous_up(bool up, bool has_quorum, uint8_t sound) {
   parts_.reset();
 }
 
-bool Topology::reaches_rendezvous(Seat seat) const {
-  const Access& access = sites_[seat].access;
+bool Topology::reaches_rendezvous(NodeId node) const {
+  const Access& access = sites_[node].access;
   if (access.lost_servers != 0 && (sound_servers_ & ~access.lost_servers) == 0) return false;
   return rendezvous_up_ && (access.side == 0 || access.keeps_servers);
 }
 
-bool Topology::reaches_keeper(Seat seat) const {
-  const unsigned lost = sites_[seat].access.lost_servers;
+bool Topology::reaches_keeper(NodeId node) const {
+  const unsigned lost = sites_[node].access.lost_servers;
   if (lost != 0 && std::popcount(sound_servers_ & ~lost) < 2) return false;
-  return sites_[seat].awake && !sites_[seat].access.offline && reaches_rendezvous(seat) &&
+  return sites_[node].awake && !sites_[node].access.offline && reaches_rendezvous(node) &&
          has_quorum_;
 }
 
-void Topology::on_arrival(Seat from, Seat to, Time now) {
+void Topology::on_arrival(NodeId from, NodeId to, Time now) {
   // What was on its way says nothing of a new run or a new address.
-  if (from >= seats() ||
+  if (from >= nodes() ||
       now - std::max(sites_[from].renewed_at, sites_[to].renewed_at) < kTimeToMeet)
     return;
   // A page hunts no ports. What it exchanges with a symmetric NAT goes by TURN, and ends with it.
@@ -107,7 +107,7 @@ void Topology::tick(Time now) {
   std::erase_if(unknown_, [&](const auto& entry) { return entry.second <= now - kTimeToMeet; });
 }
 
-bool Topology::is_direct(Seat a, Seat b) const {
+bool Topology::is_direct(NodeId a, NodeId b) const {
   const Access& one = sites_[a].access;
   const Access& other = sites_[b].access;
   if (!sites_[a].awake || !sites_[b].awake) return false;
@@ -120,18 +120,18 @@ bool Topology::is_direct(Seat a, Seat b) const {
 }
 
 // A NAT lets in only those whom its own peer has written to.
-bool Topology::can_write(Seat from, Seat to) const {
+bool Topology::can_write(NodeId from, NodeId to) const {
   return !unknown_.contains({from, to}) &&
          (sites_[to].access.nat == Nat::kNone || !unknown_.contains({to, from}));
 }
 
 const Topology::Parts& Topology::parts() const {
-  if (parts_ && parts_->joined.size() == seats()) return *parts_;
-  const auto direct = [&](Seat a, Seat b) { return is_direct(a, b); };
-  const auto known = [&](Seat a, Seat b) {
+  if (parts_ && parts_->joined.size() == nodes()) return *parts_;
+  const auto direct = [&](NodeId a, NodeId b) { return is_direct(a, b); };
+  const auto known = [&](NodeId a, NodeId b) {
     return is_direct(a, b) && (reaches_rendezvous(a) || can_write(a, b) || can_write(b, a));
   };
-  return parts_.emplace(Parts{split_into_parts(seats(), direct), split_into_parts(seats(), known)});
+  return parts_.emplace(Parts{split_into_parts(nodes(), direct), split_into_parts(nodes(), known)});
 }
 
 }  // namespace lanternhall::check

@@ -14,30 +14,30 @@ enum class Paths : uint8_t { kTrue, kKnown };
 // Who has a two-way path to whom on the true network, direct or relayed.
 class Topology {
  public:
-  void add_seat() { sites_.emplace_back(); }
-  void set_access(Seat seat, const Access& access);
-  void set_awake(Seat seat, bool awake);
+  void add_node() { sites_.emplace_back(); }
+  void set_access(NodeId node, const Access& access);
+  void set_awake(NodeId node, bool awake);
   // A new run knows no address, and nobody knows that it is back.
-  void on_started(Seat seat);
+  void on_started(NodeId node);
   // Whether any server is up, and whether enough are for the keeper to answer. `sound` has a
   // bit for each server that counts towards that.
   void set_rendezvous_up(bool up, bool has_quorum, uint8_t sound);
   // A symmetric NAT and a cone have a path only while they keep one that they have found.
-  void on_arrival(Seat from, Seat to, Time now);
+  void on_arrival(NodeId from, NodeId to, Time now);
   void tick(Time now);
 
-  bool has_path(Seat from, Seat to, Paths paths) const {
-    const std::vector<Seat>& part = paths == Paths::kTrue ? parts().joined : parts().found;
+  bool has_path(NodeId from, NodeId to, Paths paths) const {
+    const std::vector<NodeId>& part = paths == Paths::kTrue ? parts().joined : parts().found;
     return part[from] == part[to];
   }
   // It is awake, and has a two-way path to enough servers for the keeper to answer.
-  bool reaches_keeper(Seat seat) const;
+  bool reaches_keeper(NodeId node) const;
   // A bit for each.
   uint8_t sound_servers() const { return sound_servers_; }
-  uint8_t servers_reached_by(Seat seat) const {
-    return reaches_keeper(seat) ? sound_servers_ & ~sites_[seat].access.lost_servers : 0;
+  uint8_t servers_reached_by(NodeId node) const {
+    return reaches_keeper(node) ? sound_servers_ & ~sites_[node].access.lost_servers : 0;
   }
-  Seat part_of(Seat seat) const { return parts().joined[seat]; }
+  NodeId part_of(NodeId node) const { return parts().joined[node]; }
 
  private:
   struct Site {
@@ -46,16 +46,16 @@ class Topology {
     Time renewed_at = kLongAgo;  // its run or its address
   };
   struct Parts {
-    std::vector<Seat> joined;
-    std::vector<Seat> found;
+    std::vector<NodeId> joined;
+    std::vector<NodeId> found;
   };
 
-  Seat seats() const { return static_cast<Seat>(sites_.size()); }
+  NodeId nodes() const { return static_cast<NodeId>(sites_.size()); }
   const Parts& parts() const;
-  bool reaches_rendezvous(Seat seat) const;
-  bool is_direct(Seat a, Seat b) const;
-  bool can_write(Seat from, Seat to) const;
-  void forget_address_of(Seat seat);
+  bool reaches_rendezvous(NodeId node) const;
+  bool is_direct(NodeId a, NodeId b) const;
+  bool can_write(NodeId from, NodeId to) const;
+  void forget_address_of(NodeId node);
 
   std::vector<Site> sites_;
   Time refilled_at_ = kLongAgo;
@@ -64,8 +64,8 @@ class Topology {
   uint8_t sound_servers_ = 0b111;
   Time ticked_at_ = kLongAgo;
   // Who lacks whose present address, and since when it could have learned it.
-  std::map<std::pair<Seat, Seat>, Time> unknown_;
-  std::map<std::pair<Seat, Seat>, Time> found_ports_;  // when a datagram last went that way
+  std::map<std::pair<NodeId, NodeId>, Time> unknown_;
+  std::map<std::pair<NodeId, NodeId>, Time> found_ports_;  // when a datagram last went that way
   mutable std::optional<Parts> parts_;
 };
 

@@ -12,9 +12,10 @@
 // clock: true time, 0 at the first join.
 namespace lanternhall::check {
 
-// A person's place in a call, numbered from 0 in order of arrival. It outlives restarts.
-using Seat = uint16_t;
-inline constexpr Seat kNoSeat = UINT16_MAX;
+// A node is one person's machine in a played call. Nodes are numbered from 0 in order of arrival,
+// and outlive restarts.
+using NodeId = uint16_t;
+inline constexpr NodeId kNoNode = UINT16_MAX;
 
 struct CallTruth {
   uint64_t number = 0;  // names the call in examples
@@ -69,7 +70,7 @@ struct MemberTruth {
   // its samples and violations.
   bool local = true;
   bool camera = false;  // on even while it holds no floor
-  std::vector<Seat> pins;
+  std::vector<NodeId> pins;
   uint32_t max_children = UINT32_MAX;  // its own cap, beside the call's
   DataUse data_use = DataUse::kNormal;
   bool is_service = false;

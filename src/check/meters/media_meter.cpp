@@ -18,14 +18,14 @@ Duration freeze_threshold(double fps) {
 MediaMeter::MediaMeter(CallState& call)
     : call_(call), freeze_threshold_(freeze_threshold(call.truth.fps)), sent_(call.truth.floors) {}
 
-void MediaMeter::add_seat() {
-  seats_.emplace_back();
-  picture_meter_.add_seat();
+void MediaMeter::add_node() {
+  nodes_.emplace_back();
+  picture_meter_.add_node();
 }
 
-void MediaMeter::on_started(Seat seat) {
-  if (!call_.members[seat].local) return;
-  SeatState& state = seats_[seat];
+void MediaMeter::on_started(NodeId node) {
+  if (!call_.members[node].local) return;
+  NodeState& state = nodes_[node];
   state.tracks.resize(call_.truth.floors);
   for (Track& track : state.tracks) track.reception.forget_run();
   state.streams.clear();
@@ -33,17 +33,17 @@ void MediaMeter::on_started(Seat seat) {
   state.joining_since = media_began_ ? std::optional{call_.now} : std::nullopt;
 }
 
-void MediaMeter::on_joined(Seat seat) {
-  if (seats_[seat].joined) return;
-  seats_[seat].joined = true;
-  update(seat);
+void MediaMeter::on_joined(NodeId node) {
+  if (nodes_[node].joined) return;
+  nodes_[node].joined = true;
+  update(node);
 }
 
-void MediaMeter::update(Seat seat) {
-  SeatState& state = seats_[seat];
-  const Member& member = call_.members[seat];
+void MediaMeter::update(NodeId node) {
+  NodeState& state = nodes_[node];
+  const Member& member = call_.members[node];
   const bool live = member.live() && state.joined;
-  picture_meter_.update(seat, live);
+  picture_meter_.update(node, live);
   if (!member.local) return;
   if (live && !state.live_since) state.live_since = call_.now;
   if (!live && state.live_since) {
@@ -51,9 +51,9 @@ void MediaMeter::update(Seat seat) {
     state.live_since.reset();
   }
   for (size_t floor = 0; floor < state.tracks.size(); ++floor) {
-    const bool speaks = call_.holders[floor] == seat;
+    const bool speaks = call_.holders[floor] == node;
     if (speaks) state.joining_since.reset();
-    set_listening(state.tracks[floor], live && !speaks && call_.holders[floor] != kNoSeat, live);
+    set_listening(state.tracks[floor], live && !speaks && call_.holders[floor] != kNoNode, live);
   }
 }
 
@@ -79,7 +79,7 @@ void MediaMeter::on_published(const Stamp& stamp) {
 }
 
 // A member's own camera runs on, whether or not it holds a floor.
-Reception& MediaMeter::reception_of(SeatState& state, const Stamp& stamp) {
+Reception& MediaMeter::reception_of(NodeState& state, const Stamp& stamp) {
   const bool video = stamp.kind == MediaKind::kVideo;
   const bool own = stamp.floor == kNoFloor || (video && call_.members[stamp.speaker].camera);
   if (!own && !stamp.layered) return state.tracks[stamp.floor].reception;
@@ -89,26 +89,26 @@ Reception& MediaMeter::reception_of(SeatState& state, const Stamp& stamp) {
   return *stream;
 }
 
-void MediaMeter::note_duplicate(Seat seat, const Stamp& stamp) {
-  call_.violated(Violation::kDuplicate, seat, "was given {}'s {} {} (part {}) twice",
+void MediaMeter::note_duplicate(NodeId node, const Stamp& stamp) {
+  call_.violated(Violation::kDuplicate, node, "was given {}'s {} {} (part {}) twice",
                  call_.name_of(stamp.speaker),
                  stamp.kind == MediaKind::kAudio ? "audio packet" : "frame", stamp.number,
                  stamp.part);
 }
 
-MediaMeter::Track* MediaMeter::add_audio(Seat seat, const Stamp& stamp) {
-  SeatState& state = seats_[seat];
+MediaMeter::Track* MediaMeter::add_audio(NodeId node, const Stamp& stamp) {
+  NodeState& state = nodes_[node];
   const Reception::Outcome outcome = reception_of(state, stamp).add_audio(call_.now, stamp);
   if (outcome == Reception::Outcome::kDuplicate) [[unlikely]]
-    note_duplicate(seat, stamp);
+    note_duplicate(node, stamp);
   if (stamp.floor != kNoFloor)
     state.tracks[stamp.floor].playout.add_audio(stamp.number, call_.now - stamp.captured);
   const bool advances = outcome == Reception::Outcome::kAdvanced && stamp.floor != kNoFloor;
   return advances ? &state.tracks[stamp.floor] : nullptr;
 }
 
-MediaMeter::Track* MediaMeter::add_video(Seat seat, const Stamp& stamp, size_t bytes) {
-  SeatState& state = seats_[seat];
+MediaMeter::Track* MediaMeter::add_video(NodeId node, const Stamp& stamp, size_t bytes) {
+  NodeState& state = nodes_[node];
   if (call_.members[stamp.speaker].camera && stamp.floor != kNoFloor && owes_frames()) {
     // Only to count the floor's whole frames, since it may begin between two keyframes.
     state.tracks[stamp.floor].reception.add_video(call_.now, stamp, bytes, pictures_);
@@ -117,11 +117,11 @@ MediaMeter::Track* MediaMeter::add_video(Seat seat, const Stamp& stamp, size_t b
   const Reception::Outcome outcome =
       reception_of(state, stamp).add_video(call_.now, stamp, bytes, pictures_);
   if (outcome == Reception::Outcome::kDuplicate) [[unlikely]]
-    note_duplicate(seat, stamp);
+    note_duplicate(node, stamp);
 
   Track* advanced = nullptr;
   for (const Picture& picture : pictures_) {
-    picture_meter_.on_picture(seat, picture);
+    picture_meter_.on_picture(node, picture);
     if (picture.floor == kNoFloor || picture.number <= state.tracks[picture.floor].newest_frame)
       continue;
     advanced = &state.tracks[picture.floor];
@@ -131,9 +131,9 @@ MediaMeter::Track* MediaMeter::add_video(Seat seat, const Stamp& stamp, size_t b
   return advanced;
 }
 
-std::optional<Silence> MediaMeter::on_deliver(Seat seat, const Stamp& stamp, size_t bytes) {
+std::optional<Silence> MediaMeter::on_deliver(NodeId node, const Stamp& stamp, size_t bytes) {
   const Time now = call_.now;
-  SeatState& state = seats_[seat];
+  NodeState& state = nodes_[node];
   Results& results = call_.results;
   ++results.media_packets;
   if (call_.measuring()) {
@@ -144,13 +144,13 @@ std::optional<Silence> MediaMeter::on_deliver(Seat seat, const Stamp& stamp, siz
     results.join_us.add((now - *state.joining_since).count());
     state.joining_since.reset();
   }
-  on_joined(seat);
+  on_joined(node);
 
   // Only a speaker's own machine knows which frames it was asked to make keyframes.
   if (!call_.members[stamp.speaker].local) on_published(stamp);
 
   const bool audio = stamp.kind == MediaKind::kAudio;
-  Track* const advanced = audio ? add_audio(seat, stamp) : add_video(seat, stamp, bytes);
+  Track* const advanced = audio ? add_audio(node, stamp) : add_video(node, stamp, bytes);
   if (advanced == nullptr || !advanced->listening_since) return std::nullopt;
 
   Track& track = *advanced;
@@ -164,14 +164,14 @@ std::optional<Silence> MediaMeter::on_deliver(Seat seat, const Stamp& stamp, siz
 }
 
 void MediaMeter::tick() {
-  for (Seat seat = 0; seat < call_.seats(); ++seat) {
-    const bool overdue = call_.now - seats_[seat].started_at > kRecoveryLimit;
-    if (overdue && call_.members[seat].live()) on_joined(seat);
+  for (NodeId node = 0; node < call_.nodes(); ++node) {
+    const bool overdue = call_.now - nodes_[node].started_at > kRecoveryLimit;
+    if (overdue && call_.members[node].live()) on_joined(node);
   }
 }
 
 void MediaMeter::finish() {
-  for (SeatState& state : seats_) {
+  for (NodeState& state : nodes_) {
     if (state.live_since) totals_.live_us += measured_us(*state.live_since, call_.now);
     for (Track& track : state.tracks) {
       set_listening(track, false, false);
@@ -201,8 +201,8 @@ void MediaMeter::add_freeze(Time from, Time until) {
     totals_.frozen_us += measured_us(from, until);
 }
 
-std::optional<Silence> MediaMeter::open_silence(Seat seat, uint32_t floor, MediaKind kind) const {
-  const SeatState& state = seats_[seat];
+std::optional<Silence> MediaMeter::open_silence(NodeId node, uint32_t floor, MediaKind kind) const {
+  const NodeState& state = nodes_[node];
   if (state.tracks.empty() || (kind == MediaKind::kVideo && !has_video())) return std::nullopt;
   if (!state.joined) return Silence{kind, state.started_at, call_.now, false, floor};
   const Track& track = state.tracks[floor];
@@ -211,53 +211,53 @@ std::optional<Silence> MediaMeter::open_silence(Seat seat, uint32_t floor, Media
                  track.has_advanced[index_of(kind)], floor};
 }
 
-bool MediaMeter::is_silent(Seat seat, Duration length) const {
+bool MediaMeter::is_silent(NodeId node, Duration length) const {
   for (uint32_t floor = 0; floor < call_.truth.floors; ++floor) {
-    const std::optional<Silence> silence = open_silence(seat, floor, MediaKind::kAudio);
+    const std::optional<Silence> silence = open_silence(node, floor, MediaKind::kAudio);
     if (silence && silence->until - silence->from > length) return true;
   }
   return false;
 }
 
-bool MediaMeter::is_owed(Seat seat, MediaKind kind, uint32_t number, Seat speaker,
+bool MediaMeter::is_owed(NodeId node, MediaKind kind, uint32_t number, NodeId speaker,
                          const std::vector<bool>& speakers) const {
-  const auto forbids = [&](const std::pair<Seat, Time>& order) {
+  const auto forbids = [&](const std::pair<NodeId, Time>& order) {
     return order.first == speaker && number >= number_at(kind, order.second - kOnTime) &&
            number <= number_at(kind, order.second);
   };
-  return speaker != seat && speaker < speakers.size() && speakers[speaker] &&
-         std::ranges::none_of(seats_[seat].silenced, forbids);
+  return speaker != node && speaker < speakers.size() && speakers[speaker] &&
+         std::ranges::none_of(nodes_[node].silenced, forbids);
 }
 
-MediaMeter::Noticed MediaMeter::noticed(Seat seat, Time from, Time until,
+MediaMeter::Noticed MediaMeter::noticed(NodeId node, Time from, Time until,
                                         const std::vector<bool>& speakers) const {
   constexpr MediaKind kAudio = MediaKind::kAudio;
   Noticed noticed;
-  for (size_t floor = 0; floor < seats_[seat].tracks.size(); ++floor) {
+  for (size_t floor = 0; floor < nodes_[node].tracks.size(); ++floor) {
     const std::vector<Sent>& sent = sent_[floor][index_of(kAudio)];
     const size_t end = std::min<size_t>(number_at(kAudio, until), sent.size());
     Playout::Window heard{number_at(kAudio, from)};
     Playout::Window seen = heard;
     for (uint32_t number = heard.first; number < end; ++number) {
-      const Seat speaker = sent[number].speaker;
-      heard.speakers.push_back(is_owed(seat, kAudio, number, speaker, speakers) ? speaker
-                                                                                : kNoSeat);
-      seen.speakers.push_back(speaker != seat ? speaker : kNoSeat);
+      const NodeId speaker = sent[number].speaker;
+      heard.speakers.push_back(is_owed(node, kAudio, number, speaker, speakers) ? speaker
+                                                                                : kNoNode);
+      seen.speakers.push_back(speaker != node ? speaker : kNoNode);
     }
-    const Playout& playout = seats_[seat].tracks[floor].playout;
+    const Playout& playout = nodes_[node].tracks[floor].playout;
     noticed.lost_sound |= playout.loses_sound(heard);
     noticed.missed_sound |= playout.misses_sound(heard);
     noticed.concealed |=
-        call_.members[seat].access.is_page && playout.concealed(heard) >= kNoticedConcealment;
+        call_.members[node].access.is_page && playout.concealed(heard) >= kNoticedConcealment;
     noticed.froze |= has_video() && playout.freezes(seen, call_.truth.fps, freeze_threshold_);
   }
   return noticed;
 }
 
-MediaMeter::Loss MediaMeter::loss(Seat seat, Time from, Time until,
+MediaMeter::Loss MediaMeter::loss(NodeId node, Time from, Time until,
                                   const std::vector<bool>& speakers) const {
   Loss loss;
-  const SeatState& state = seats_[seat];
+  const NodeState& state = nodes_[node];
   if (until <= from) return loss;
   for (size_t floor = 0; floor < state.tracks.size(); ++floor) {
     for (const MediaKind kind : kMediaKinds) {
@@ -265,7 +265,7 @@ MediaMeter::Loss MediaMeter::loss(Seat seat, Time from, Time until,
       const size_t end = std::min<size_t>(number_at(kind, until), sent.size());
       for (uint32_t number = number_at(kind, from); number < end; ++number) {
         const auto [speaker, parts] = sent[number];
-        if (!is_owed(seat, kind, number, speaker, speakers)) continue;
+        if (!is_owed(node, kind, number, speaker, speakers)) continue;
         loss.due += parts;
         loss.got +=
             std::min<uint32_t>(parts, state.tracks[floor].reception.packets_got(kind, number));

@@ -38,32 +38,32 @@ class MediaMeter {
 
   explicit MediaMeter(CallState& call);
 
-  void add_seat();
-  void on_started(Seat seat);
+  void add_node();
+  void on_started(NodeId node);
   // A newcomer's frames are due from when it gets into the call.
-  void on_joined(Seat seat);
+  void on_joined(NodeId node);
   // Call after the peer's liveness or floors change.
-  void update(Seat seat);
+  void update(NodeId node);
   // The peer applied a mute or a kick, so it must drop what is still on its way from that speaker.
-  void on_silenced(Seat seat, Seat speaker) {
-    seats_[seat].silenced.emplace_back(speaker, call_.now);
+  void on_silenced(NodeId node, NodeId speaker) {
+    nodes_[node].silenced.emplace_back(speaker, call_.now);
   }
   // As the member itself has applied.
-  void set_muted(Seat seat, bool muted) { picture_meter_.set_muted(seat, muted); }
+  void set_muted(NodeId node, bool muted) { picture_meter_.set_muted(node, muted); }
   void on_published(const Stamp& stamp);
   // Returns the silence that the packet ends, if it advances its floor.
-  std::optional<Silence> on_deliver(Seat seat, const Stamp& stamp, size_t bytes);
+  std::optional<Silence> on_deliver(NodeId node, const Stamp& stamp, size_t bytes);
   void tick();
   void finish();
 
   // For each kind, if the peer listens to the floor.
-  std::optional<Silence> open_silence(Seat seat, uint32_t floor, MediaKind kind) const;
+  std::optional<Silence> open_silence(NodeId node, uint32_t floor, MediaKind kind) const;
   // Whether some floor's audio has not advanced for longer than that.
-  bool is_silent(Seat seat, Duration length) const;
+  bool is_silent(NodeId node, Duration length) const;
   // Of the packets that the chosen speakers captured in [from, until).
-  Loss loss(Seat seat, Time from, Time until, const std::vector<bool>& speakers) const;
+  Loss loss(NodeId node, Time from, Time until, const std::vector<bool>& speakers) const;
   // Of the same packets. The picture counts whoever has the floor.
-  Noticed noticed(Seat seat, Time from, Time until, const std::vector<bool>& speakers) const;
+  Noticed noticed(NodeId node, Time from, Time until, const std::vector<bool>& speakers) const;
 
  private:
   struct Span {
@@ -79,27 +79,27 @@ class MediaMeter {
     Reception reception;
     Playout playout;
   };
-  struct SeatState {
+  struct NodeState {
     std::vector<Track> tracks;                        // by floor
     std::vector<std::unique_ptr<Reception>> streams;  // where the floors' do not suffice
     std::optional<Time> joining_since;
     std::optional<Time> live_since;
-    std::vector<std::pair<Seat, Time>> silenced;
+    std::vector<std::pair<NodeId, Time>> silenced;
     Time started_at;
     bool joined = false;
   };
   struct Sent {
-    Seat speaker = kNoSeat;
+    NodeId speaker = kNoNode;
     uint16_t parts = 0;
   };
 
-  Reception& reception_of(SeatState& state, const Stamp& stamp);
+  Reception& reception_of(NodeState& state, const Stamp& stamp);
   // Both return the track that the packet advances, if any.
-  Track* add_audio(Seat seat, const Stamp& stamp);
-  Track* add_video(Seat seat, const Stamp& stamp, size_t bytes);
-  bool is_owed(Seat seat, MediaKind kind, uint32_t number, Seat speaker,
+  Track* add_audio(NodeId node, const Stamp& stamp);
+  Track* add_video(NodeId node, const Stamp& stamp, size_t bytes);
+  bool is_owed(NodeId node, MediaKind kind, uint32_t number, NodeId speaker,
                const std::vector<bool>& speakers) const;
-  void note_duplicate(Seat seat, const Stamp& stamp);
+  void note_duplicate(NodeId node, const Stamp& stamp);
   void set_listening(Track& track, bool listening, bool live);
   void add_freeze(Time from, Time until);
   void count_span(const Track& track, const Span& span);
@@ -114,7 +114,7 @@ class MediaMeter {
   PictureMeter picture_meter_{call_};
   std::vector<Picture> pictures_;  // scratch
   GroupResults totals_;
-  std::vector<SeatState> seats_;
+  std::vector<NodeState> nodes_;
   std::vector<std::array<std::vector<Sent>, 2>> sent_;  // by floor, kind and number
   bool media_began_ = false;
 };

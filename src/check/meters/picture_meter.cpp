@@ -12,33 +12,33 @@ constexpr Duration kChangeOfTalker = 3s;
 
 }  // namespace
 
-void PictureMeter::update(Seat seat, bool present) {
-  SeatState& state = seats_[seat];
+void PictureMeter::update(NodeId node, bool present) {
+  NodeState& state = nodes_[node];
   const Time now = call_.now;
   // Frames that were still in time when the peer went are not owed to it.
   const Time owed_until = present ? now : now - kOnTime;
   state.present.set(present, owed_until);
   for (size_t floor = 0; floor < state.floors.size(); ++floor) {
-    const Seat holder = call_.holders[floor];
-    state.floors[floor].listened.set(present && holder != seat && holder != kNoSeat, owed_until);
+    const NodeId holder = call_.holders[floor];
+    state.floors[floor].listened.set(present && holder != node && holder != kNoNode, owed_until);
   }
-  const bool talks = call_.holds_floor(seat);
+  const bool talks = call_.holds_floor(node);
   if (std::exchange(state.talks, talks) != talks) state.talk_changed_at = now;
-  state.on.set(present && !state.muted && (talks || call_.members[seat].camera), now);
+  state.on.set(present && !state.muted && (talks || call_.members[node].camera), now);
 }
 
-void PictureMeter::set_muted(Seat seat, bool muted) {
-  seats_[seat].muted = muted;
-  update(seat, seats_[seat].present.is_open());
+void PictureMeter::set_muted(NodeId node, bool muted) {
+  nodes_[node].muted = muted;
+  update(node, nodes_[node].present.is_open());
 }
 
-void PictureMeter::on_picture(Seat seat, const Picture& picture) {
-  SeatState& state = seats_[seat];
+void PictureMeter::on_picture(NodeId node, const Picture& picture) {
+  NodeState& state = nodes_[node];
   Tile& tile = grown(state.tiles, picture.speaker);
   const bool resized =
       std::exchange(tile.layer, picture.layer) != picture.layer && tile.newest >= 0;
   if (resized && call_.measuring() &&
-      call_.now - seats_[picture.speaker].talk_changed_at > kChangeOfTalker) {
+      call_.now - nodes_[picture.speaker].talk_changed_at > kChangeOfTalker) {
     ++layer_changes_;
   }
   // One instant in two sizes is one frame.
@@ -59,7 +59,7 @@ bool PictureMeter::lasts(const Spans& spans, size_t second) const {
   return spans.covers(from, from + 1s);
 }
 
-void PictureMeter::count_talkers(const SeatState& state, size_t second,
+void PictureMeter::count_talkers(const NodeState& state, size_t second,
                                  GroupResults& totals) const {
   for (const Floor& floor : state.floors) {
     if (!lasts(floor.listened, second)) continue;
@@ -70,17 +70,17 @@ void PictureMeter::count_talkers(const SeatState& state, size_t second,
   }
 }
 
-void PictureMeter::count_tiles(Seat seat, size_t second, GroupResults& totals) const {
-  const std::vector<Tile>& tiles = seats_[seat].tiles;
-  const std::vector<Seat>& pins = call_.members[seat].pins;
+void PictureMeter::count_tiles(NodeId node, size_t second, GroupResults& totals) const {
+  const std::vector<Tile>& tiles = nodes_[node].tiles;
+  const std::vector<NodeId>& pins = call_.members[node].pins;
   struct Count {
     uint32_t live = 0;
     uint32_t seen = 0;
   };
   Count pinned;
   Count others;
-  for (Seat camera = 0; camera < call_.seats(); ++camera) {
-    const bool live = camera != seat && lasts(seats_[camera].on, second);
+  for (NodeId camera = 0; camera < call_.nodes(); ++camera) {
+    const bool live = camera != node && lasts(nodes_[camera].on, second);
     Count& count = live && std::ranges::count(pins, camera) > 0 ? pinned : others;
     count.live += live ? 1 : 0;
     if (camera >= tiles.size() || second >= tiles[camera].frames.size()) continue;
@@ -97,16 +97,16 @@ void PictureMeter::finish(GroupResults& totals) const {
   totals.layer_changes += layer_changes_;
   const size_t seconds =
       (std::min(call_.now, call_.truth.measured_until) - call_.truth.measured_from) / 1s;
-  for (Seat seat = 0; seat < call_.seats() && call_.now > call_.truth.measured_from; ++seat) {
-    for (size_t second = 0; call_.members[seat].local && second < seconds; ++second) {
-      if (!lasts(seats_[seat].present, second)) continue;
+  for (NodeId node = 0; node < call_.nodes() && call_.now > call_.truth.measured_from; ++node) {
+    for (size_t second = 0; call_.members[node].local && second < seconds; ++second) {
+      if (!lasts(nodes_[node].present, second)) continue;
       // Whoever has asked for less is kept out of the figures of those who have not.
-      if (const DataUse use = call_.members[seat].data_use; use == DataUse::kNormal) {
-        count_talkers(seats_[seat], second, totals);
-        count_tiles(seat, second, totals);
+      if (const DataUse use = call_.members[node].data_use; use == DataUse::kNormal) {
+        count_talkers(nodes_[node], second, totals);
+        count_tiles(node, second, totals);
       } else if (use == DataUse::kSaver) {
         GroupResults own;
-        count_talkers(seats_[seat], second, own);
+        count_talkers(nodes_[node], second, own);
         totals.saver_seconds += own.talker_seconds;
         totals.saver_seconds_seen += own.talker_seconds_seen;
       }

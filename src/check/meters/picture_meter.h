@@ -34,12 +34,12 @@ class PictureMeter {
  public:
   explicit PictureMeter(CallState& call) : call_(call) {}
 
-  void add_seat() { seats_.emplace_back().floors.resize(call_.truth.floors); }
+  void add_node() { nodes_.emplace_back().floors.resize(call_.truth.floors); }
   // Call after the peer's liveness or floors change. It is `present` while live and in the call.
-  void update(Seat seat, bool present);
+  void update(NodeId node, bool present);
   // A muted member's camera reaches nobody.
-  void set_muted(Seat seat, bool muted);
-  void on_picture(Seat seat, const Picture& picture);
+  void set_muted(NodeId node, bool muted);
+  void on_picture(NodeId node, const Picture& picture);
   // Adds to `totals`.
   void finish(GroupResults& totals) const;
 
@@ -57,11 +57,11 @@ class PictureMeter {
     uint8_t layer = 0;
     std::vector<uint8_t> frames;  // by second
   };
-  struct SeatState {
+  struct NodeState {
     // As a listener.
     Spans present;
     std::vector<Floor> floors;
-    std::vector<Tile> tiles;  // by camera's seat
+    std::vector<Tile> tiles;  // by camera's node
     // As a camera.
     Spans on;
     bool muted = false;
@@ -69,12 +69,12 @@ class PictureMeter {
     Time talk_changed_at = kLongAgo;
   };
 
-  void count_talkers(const SeatState& state, size_t second, GroupResults& totals) const;
-  void count_tiles(Seat seat, size_t second, GroupResults& totals) const;
+  void count_talkers(const NodeState& state, size_t second, GroupResults& totals) const;
+  void count_tiles(NodeId node, size_t second, GroupResults& totals) const;
   bool lasts(const Spans& spans, size_t second) const;
 
   CallState& call_;
-  std::vector<SeatState> seats_;
+  std::vector<NodeState> nodes_;
   uint64_t layer_changes_ = 0;
 };
 

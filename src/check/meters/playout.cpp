@@ -18,13 +18,13 @@ std::optional<Duration> Playout::delay_of(const Delays& delays, uint32_t number)
 }
 
 // From capture to playing, for each speaker.
-std::map<Seat, Duration> Playout::holds(const Window& window) const {
-  std::map<Seat, std::vector<Duration>> delays;
+std::map<NodeId, Duration> Playout::holds(const Window& window) const {
+  std::map<NodeId, std::vector<Duration>> delays;
   for (uint32_t i = 0; i < window.speakers.size(); ++i) {
     std::vector<Duration>& own = delays[window.speakers[i]];
     if (const auto delay = delay_of(audio_, window.first + i)) own.push_back(*delay);
   }
-  std::map<Seat, Duration> holds;
+  std::map<NodeId, Duration> holds;
   for (auto& [speaker, own] : delays) {
     const auto median = own.begin() + std::ssize(own) / 2;
     std::ranges::nth_element(own, median);
@@ -35,17 +35,17 @@ std::map<Seat, Duration> Playout::holds(const Window& window) const {
 
 bool Playout::loses_sound(const Window& window) const {
   for (uint32_t i = 0; i < window.speakers.size(); ++i) {
-    if (window.speakers[i] != kNoSeat && !delay_of(audio_, window.first + i)) return true;
+    if (window.speakers[i] != kNoNode && !delay_of(audio_, window.first + i)) return true;
   }
   return false;
 }
 
 bool Playout::misses_sound(const Window& window) const {
-  const std::map<Seat, Duration> hold = holds(window);
+  const std::map<NodeId, Duration> hold = holds(window);
   for (uint32_t i = 0; i < window.speakers.size(); ++i) {
-    const Seat speaker = window.speakers[i];
+    const NodeId speaker = window.speakers[i];
     const auto delay = delay_of(audio_, window.first + i);
-    if (speaker != kNoSeat && (!delay || *delay > hold.at(speaker))) return true;
+    if (speaker != kNoNode && (!delay || *delay > hold.at(speaker))) return true;
   }
   return false;
 }
@@ -62,7 +62,7 @@ Duration Playout::concealed(const Window& window) const {
   const uint32_t first =
       window.first - std::min<uint32_t>(window.first, JitterBuffer::kDelay.window);
   for (uint32_t number = first; number < window.first + window.speakers.size(); ++number) {
-    const bool counts = number >= window.first && window.speakers[number - window.first] != kNoSeat;
+    const bool counts = number >= window.first && window.speakers[number - window.first] != kNoNode;
     // Each speaker has a buffer of their own.
     if (number > window.first &&
         window.speakers[number - window.first] != window.speakers[number - window.first - 1]) {
@@ -88,15 +88,15 @@ Duration Playout::concealed(const Window& window) const {
 }
 
 bool Playout::freezes(const Window& window, double fps, Duration threshold) const {
-  const std::map<Seat, Duration> hold = holds(window);
+  const std::map<NodeId, Duration> hold = holds(window);
   const Time from = Time{kAudioInterval * window.first};
   const Time until = from + kAudioInterval * std::ssize(window.speakers);
   Time shown = kNever;
   for (uint32_t frame = frame_number_at(from, fps) + 1;; ++frame) {
     const Time captured = std::max(from, Time{scaled(1s, frame / fps)});
     if (captured >= until) return false;
-    const Seat speaker = window.speakers[audio_number_at(captured) - window.first];
-    if (speaker == kNoSeat) {
+    const NodeId speaker = window.speakers[audio_number_at(captured) - window.first];
+    if (speaker == kNoNode) {
       shown = kNever;
       continue;
     }

@@ -13,10 +13,10 @@ class Playout {
  public:
   static constexpr Duration kBuffer = 200ms;
 
-  // Consecutive audio packets, and whose each is. kNoSeat stands for one that is not owed.
+  // Consecutive audio packets, and whose each is. kNoNode stands for one that is not owed.
   struct Window {
     uint32_t first = 0;
-    std::vector<Seat> speakers;
+    std::vector<NodeId> speakers;
   };
 
   void add_audio(uint32_t number, Duration delay) { note(audio_, number, delay); }
@@ -38,7 +38,7 @@ class Playout {
 
   static void note(Delays& delays, uint32_t number, Duration delay);
   static std::optional<Duration> delay_of(const Delays& delays, uint32_t number);
-  std::map<Seat, Duration> holds(const Window& window) const;
+  std::map<NodeId, Duration> holds(const Window& window) const;
 
   Delays audio_;
   Delays pictures_;

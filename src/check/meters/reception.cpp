@@ -7,7 +7,7 @@ namespace {
 
 constexpr uint32_t kLongestReach = 2;
 
-uint8_t tag_of(Seat speaker) { return static_cast<uint8_t>(1 + speaker % UINT8_MAX); }
+uint8_t tag_of(NodeId speaker) { return static_cast<uint8_t>(1 + speaker % UINT8_MAX); }
 
 }  // namespace
 

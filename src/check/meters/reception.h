@@ -14,7 +14,7 @@ struct Picture {
   Time captured;
   uint32_t number = UINT32_MAX;
   uint32_t bytes = 0;
-  Seat speaker = kNoSeat;
+  NodeId speaker = kNoNode;
   uint8_t floor = 0;
   uint8_t layer = 0;
 };

@@ -31,34 +31,34 @@ StrikeMeter::Strike& StrikeMeter::strike_for(uint32_t event, uint32_t round) {
   return strikes_.emplace_back(Strike{.event = event, .round = round, .from = call_.now});
 }
 
-void StrikeMeter::on_struck(uint32_t event, uint32_t round, Seat victim, Blow blow) {
+void StrikeMeter::on_struck(uint32_t event, uint32_t round, NodeId victim, Blow blow) {
   Strike& strike = strike_for(event, round);
   strike.until = call_.now + kRecoveryLimit;
   strike.is_move |= blow == Blow::kMoves;
-  strike.watches.resize(call_.seats());
-  if (victim != kNoSeat) {
+  strike.watches.resize(call_.nodes());
+  if (victim != kNoNode) {
     ++strike.victims;
     strike.watches[victim].removed |= blow == Blow::kRemoves;
   }
-  const bool whole_call = victim == kNoSeat || blow == Blow::kJoins ||
+  const bool whole_call = victim == kNoNode || blow == Blow::kJoins ||
                           call_.members[victim].hosting != 0 || call_.members[victim].reign ||
                           call_.holds_floor(victim);
   strike.whole_call |= whole_call;
-  for (Seat seat = 0; seat < call_.seats(); ++seat) {
-    const Member& member = call_.members[seat];
-    const bool arriving = seat == victim && blow == Blow::kJoins;
+  for (NodeId node = 0; node < call_.nodes(); ++node) {
+    const Member& member = call_.members[node];
+    const bool arriving = node == victim && blow == Blow::kJoins;
     if (!member.local || !(member.live() || arriving)) continue;
-    if (whole_call || seat == victim || call_.descends_from(seat, victim)) affect(strike, seat);
+    if (whole_call || node == victim || call_.descends_from(node, victim)) affect(strike, node);
   }
 }
 
-void StrikeMeter::affect(Strike& strike, Seat seat) {
-  Watch& watch = strike.watches[seat];
+void StrikeMeter::affect(Strike& strike, NodeId node) {
+  Watch& watch = strike.watches[node];
   watch.until = strike.until;
   if (watch.affected) return;
   watch.affected = true;
   watch.from = call_.now;
-  if (call_.members[seat].disconnected && is_sampled(strike, watch) && call_.is_cut_off(seat)) {
+  if (call_.members[node].disconnected && is_sampled(strike, watch) && call_.is_cut_off(node)) {
     count_disconnected(strike, watch, true);
   }
 }
@@ -79,17 +79,17 @@ bool StrikeMeter::is_sampled(const Strike& strike, const Watch& watch) {
 // queue grew, and what it lacks once it has gone, still count.
 void StrikeMeter::review_flood(uint32_t floor) {
   Flood& flood = floods_[floor];
-  const Seat holder = call_.holders[floor];
+  const NodeId holder = call_.holders[floor];
   const Duration queue =
-      holder == kNoSeat ? Duration{} : call_.members[holder].access.waits.foreign_queue;
+      holder == kNoNode ? Duration{} : call_.members[holder].access.waits.foreign_queue;
   // A short queue leaves audio time to arrive.
   flood.busy_since = queue > kOnTime / 2 ? std::min(flood.busy_since, call_.now) : kNever;
   if (queue <= kOnTime) return;
-  for (Seat seat = 0; seat < call_.seats(); ++seat) {
-    for (Silence silence : open_silences(seat)) {
+  for (NodeId node = 0; node < call_.nodes(); ++node) {
+    for (Silence silence : open_silences(node)) {
       if (silence.floor != floor || silence.from >= flood.busy_since) continue;
       silence.until = flood.busy_since;
-      for (Strike& strike : strikes_) note(strike, seat, silence, false);
+      for (Strike& strike : strikes_) note(strike, node, silence, false);
     }
   }
   flood.until = call_.now + queue;
@@ -100,10 +100,10 @@ Silence StrikeMeter::after_flood(Silence silence) const {
   return silence;
 }
 
-void StrikeMeter::note(Strike& strike, Seat seat, const Silence& whole, bool ended) {
-  if (seat >= strike.watches.size()) return;
+void StrikeMeter::note(Strike& strike, NodeId node, const Silence& whole, bool ended) {
+  if (node >= strike.watches.size()) return;
   const Silence silence = after_flood(whole);
-  Watch& watch = strike.watches[seat];
+  Watch& watch = strike.watches[node];
   if (!watch.affected || watch.gone_at != kNever) return;
   if (silence.from >= watch.until || silence.until <= watch.from) return;
   const Duration length = silence.until - silence.from;
@@ -120,35 +120,35 @@ void StrikeMeter::note(Strike& strike, Seat seat, const Silence& whole, bool end
             true);
 }
 
-std::vector<Silence> StrikeMeter::open_silences(Seat seat) const {
+std::vector<Silence> StrikeMeter::open_silences(NodeId node) const {
   std::vector<Silence> silences;
   for (uint32_t floor = 0; floor < call_.truth.floors; ++floor) {
     for (const MediaKind kind : kMediaKinds) {
-      if (const auto silence = media_.open_silence(seat, floor, kind)) silences.push_back(*silence);
+      if (const auto silence = media_.open_silence(node, floor, kind)) silences.push_back(*silence);
     }
   }
   return silences;
 }
 
-void StrikeMeter::on_stops_listening(Seat seat, uint32_t floor) {
+void StrikeMeter::on_stops_listening(NodeId node, uint32_t floor) {
   for (const MediaKind kind : kMediaKinds) {
-    const std::optional<Silence> silence = media_.open_silence(seat, floor, kind);
+    const std::optional<Silence> silence = media_.open_silence(node, floor, kind);
     if (!silence) continue;
-    for (Strike& strike : strikes_) note(strike, seat, *silence, false);
+    for (Strike& strike : strikes_) note(strike, node, *silence, false);
   }
 }
 
-void StrikeMeter::on_going(Seat seat) {
+void StrikeMeter::on_going(NodeId node) {
   for (Strike& strike : strikes_) {
-    for (const Silence& silence : open_silences(seat)) note(strike, seat, silence, false);
-    Watch& watch = grown(strike.watches, seat);
+    for (const Silence& silence : open_silences(node)) note(strike, node, silence, false);
+    Watch& watch = grown(strike.watches, node);
     watch.gone_at = std::min(watch.gone_at, call_.now);
   }
 }
 
-void StrikeMeter::on_disconnected(Seat seat, bool cut_off) {
+void StrikeMeter::on_disconnected(NodeId node, bool cut_off) {
   for (Strike& strike : strikes_) {
-    Watch& watch = grown(strike.watches, seat);
+    Watch& watch = grown(strike.watches, node);
     if (!is_sampled(strike, watch) || watch.gone_at != kNever) continue;
     const bool has_time = cut_off && !watch.excused && watch.cut_off_since <= watch.until &&
                           call_.now - watch.cut_off_since <= kRecoveryLimit + kStep;
@@ -156,32 +156,32 @@ void StrikeMeter::on_disconnected(Seat seat, bool cut_off) {
   }
 }
 
-void StrikeMeter::review_cut_off(Strike& strike, Seat seat) {
-  Watch& watch = strike.watches[seat];
+void StrikeMeter::review_cut_off(Strike& strike, NodeId node) {
+  Watch& watch = strike.watches[node];
   if (!is_sampled(strike, watch) || watch.excused || watch.gone_at != kNever) return;
-  const bool cut_off = media_.is_silent(seat, kStep) && call_.is_cut_off(seat);
+  const bool cut_off = media_.is_silent(node, kStep) && call_.is_cut_off(node);
   watch.cut_off_since = cut_off ? std::min(watch.cut_off_since, call_.now) : kNever;
   if (watch.cut_off_since > watch.until || call_.now - watch.cut_off_since < kOnTime) return;
   // Its side of the call is whole, and nobody speaks there.
-  if (call_.reaches_no_floor(seat) && call_.has_root(seat) && call_.has_host(seat)) {
+  if (call_.reaches_no_floor(node) && call_.has_root(node) && call_.has_host(node)) {
     watch.excused = true;
     ++call_.results.excused["a gap, with a root and a host but no path to any floor's holder"];
   }
 }
 
-void StrikeMeter::on_attempt(Seat seat, MemberId candidate) {
+void StrikeMeter::on_attempt(NodeId node, MemberId candidate) {
   for (Strike& strike : strikes_) {
-    if (strike.is_move && call_.now <= strike.until) strike.askers[candidate].insert(seat);
+    if (strike.is_move && call_.now <= strike.until) strike.askers[candidate].insert(node);
   }
 }
 
 // A silence that began in the window counts at its whole length, so wait for its end.
 bool StrikeMeter::is_over(const Strike& strike) const {
   if (call_.now < strike.until + kOnTime) return false;
-  for (size_t seat = 0; seat < strike.watches.size(); ++seat) {
-    const Watch& watch = strike.watches[seat];
+  for (size_t node = 0; node < strike.watches.size(); ++node) {
+    const Watch& watch = strike.watches[node];
     if (!is_sampled(strike, watch) || watch.excused || watch.gone_at != kNever) continue;
-    for (const Silence& silence : open_silences(seat)) {
+    for (const Silence& silence : open_silences(node)) {
       if (after_flood(silence).from < watch.until) return false;
     }
   }
@@ -191,7 +191,7 @@ bool StrikeMeter::is_over(const Strike& strike) const {
 void StrikeMeter::review_host() {
   if (strikes_.empty() && (vacancies_.empty() || vacancies_.back().until != kNever)) return;
   bool hosted = false;
-  for (Seat seat = 0; seat < call_.seats(); ++seat) hosted |= call_.can_acknowledge(seat);
+  for (NodeId node = 0; node < call_.nodes(); ++node) hosted |= call_.can_acknowledge(node);
   if (hosted) {
     for (Vacancy& vacancy : vacancies_) vacancy.until = std::min(vacancy.until, call_.now);
     return;
@@ -202,25 +202,25 @@ void StrikeMeter::review_host() {
   }
 }
 
-void StrikeMeter::survey(Strike& strike, Seat seat) {
-  Watch& watch = strike.watches[seat];
+void StrikeMeter::survey(Strike& strike, NodeId node) {
+  Watch& watch = strike.watches[node];
   if (!is_sampled(strike, watch) || std::exchange(watch.surveyed, true)) return;
-  if (!call_.members[seat].live()) return;
+  if (!call_.members[node].live()) return;
   const auto lacks = [](const Silence& silence) {
     return silence.kind == MediaKind::kAudio && silence.until - silence.from > kLeftWithout;
   };
   EventResults& results = results_of(strike);
   ++results.alive;
-  results.hostless += call_.has_host(seat) ? 0 : 1;
-  results.without_media += std::ranges::any_of(open_silences(seat), lacks) ? 1 : 0;
+  results.hostless += call_.has_host(node) ? 0 : 1;
+  results.without_media += std::ranges::any_of(open_silences(node), lacks) ? 1 : 0;
 }
 
 void StrikeMeter::tick() {
   for (uint32_t floor = 0; floor < floods_.size(); ++floor) review_flood(floor);
   for (Strike& strike : strikes_) {
-    for (size_t seat = 0; seat < strike.watches.size(); ++seat) {
-      review_cut_off(strike, seat);
-      if (call_.now >= strike.watches[seat].until) survey(strike, seat);
+    for (size_t node = 0; node < strike.watches.size(); ++node) {
+      review_cut_off(strike, node);
+      if (call_.now >= strike.watches[node].until) survey(strike, node);
     }
   }
   for (auto strike = strikes_.begin(); strike != strikes_.end();) {
@@ -248,17 +248,17 @@ void StrikeMeter::finish(bool counts_call) {
 }
 
 void StrikeMeter::close(Strike& strike) {
-  strike.watches.resize(call_.seats());
-  std::vector<bool> survivors(call_.seats());
-  for (Seat seat = 0; seat < call_.seats(); ++seat) {
-    const Watch& watch = strike.watches[seat];
+  strike.watches.resize(call_.nodes());
+  std::vector<bool> survivors(call_.nodes());
+  for (NodeId node = 0; node < call_.nodes(); ++node) {
+    const Watch& watch = strike.watches[node];
     const bool stayed =
-        watch.gone_at == kNever ? call_.members[seat].live() : watch.gone_at > strike.until;
-    survivors[seat] = stayed && !watch.removed;
+        watch.gone_at == kNever ? call_.members[node].live() : watch.gone_at > strike.until;
+    survivors[node] = stayed && !watch.removed;
   }
-  for (Seat seat = 0; seat < call_.seats(); ++seat) {
-    if (is_sampled(strike, strike.watches[seat])) sample(strike, seat, survivors);
-    if (survivors[seat] && call_.members[seat].local) count_control(strike, seat);
+  for (NodeId node = 0; node < call_.nodes(); ++node) {
+    if (is_sampled(strike, strike.watches[node])) sample(strike, node, survivors);
+    if (survivors[node] && call_.members[node].local) count_control(strike, node);
   }
 
   EventResults& results = results_of(strike);
@@ -275,31 +275,31 @@ void StrikeMeter::close(Strike& strike) {
   figures.contenders = most;
 }
 
-void StrikeMeter::sample(Strike& strike, Seat seat, const std::vector<bool>& survivors) {
-  Watch& watch = strike.watches[seat];
+void StrikeMeter::sample(Strike& strike, NodeId node, const std::vector<bool>& survivors) {
+  Watch& watch = strike.watches[node];
   EventResults& results = results_of(strike);
   ++results.affected;
   if (watch.excused) return;
-  for (const Silence& open : open_silences(seat)) {
+  for (const Silence& open : open_silences(node)) {
     Silence silence = after_flood(open);
     const bool unrecovered = silence.until - silence.from > kOnTime;
     if (unrecovered) silence.until = std::max(silence.until, silence.from + kRecoveryLimit);
-    note(strike, seat, silence, false);
+    note(strike, node, silence, false);
   }
   if (const uint64_t gap_us = watch.longest[kAudio].count(); gap_us > 0) {
     results.gap_us.add(gap_us);
-    results.keep({gap_us, call_.truth.number, call_.members[seat].name});
+    results.keep({gap_us, call_.truth.number, call_.members[node].name});
   }
-  if (watch.longest[kVideo] > Duration{} && call_.members[seat].data_use != DataUse::kSoundOnly)
+  if (watch.longest[kVideo] > Duration{} && call_.members[node].data_use != DataUse::kSoundOnly)
     results.video_gap_us.add(watch.longest[kVideo].count());
   for (size_t step = 0; step < watch.silent_steps.size(); ++step) {
     if (watch.silent_steps[step]) results.silent.add(step);
   }
   const Time until = std::min(watch.until, std::min(watch.gone_at, call_.now) - kOnTime);
-  const MediaMeter::Loss loss = media_.loss(seat, watch.from, until, survivors);
+  const MediaMeter::Loss loss = media_.loss(node, watch.from, until, survivors);
   results.packets_due += loss.due;
   results.packets_got += loss.got;
-  const MediaMeter::Noticed noticed = media_.noticed(seat, watch.from, until, survivors);
+  const MediaMeter::Noticed noticed = media_.noticed(node, watch.from, until, survivors);
   ++results.listeners;
   results.lost_sound += noticed.lost_sound ? 1 : 0;
   results.missed_sound += noticed.missed_sound ? 1 : 0;
@@ -307,9 +307,9 @@ void StrikeMeter::sample(Strike& strike, Seat seat, const std::vector<bool>& sur
   results.froze += noticed.froze ? 1 : 0;
 }
 
-void StrikeMeter::count_control(const Strike& strike, Seat seat) {
+void StrikeMeter::count_control(const Strike& strike, NodeId node) {
   EventResults& results = results_of(strike);
-  const std::vector<uint16_t>& received = control_[seat];
+  const std::vector<uint16_t>& received = control_[node];
   const size_t struck = step_at(strike.from);
   // A step before time 0 wraps around, and reads as empty.
   const auto at = [&](size_t step) { return step < received.size() ? received[step] : 0; };

@@ -13,18 +13,18 @@ class StrikeMeter {
   StrikeMeter(CallState& call, const MediaMeter& media)
       : call_(call), media_(media), floods_(call.truth.floors) {}
 
-  void add_seat() { control_.emplace_back(); }
-  void on_struck(uint32_t event, uint32_t round, Seat victim, Blow blow);
-  void on_silence_ended(Seat seat, const Silence& silence) {
-    for (Strike& strike : strikes_) note(strike, seat, silence, true);
+  void add_node() { control_.emplace_back(); }
+  void on_struck(uint32_t event, uint32_t round, NodeId victim, Blow blow);
+  void on_silence_ended(NodeId node, const Silence& silence) {
+    for (Strike& strike : strikes_) note(strike, node, silence, true);
   }
   // Call before the peer takes the floor or it falls vacant, and before it stops being live.
-  void on_stops_listening(Seat seat, uint32_t floor);
-  void on_going(Seat seat);
-  void on_disconnected(Seat seat, bool cut_off);
-  void on_attempt(Seat seat, MemberId candidate);
+  void on_stops_listening(NodeId node, uint32_t floor);
+  void on_going(NodeId node);
+  void on_disconnected(NodeId node, bool cut_off);
+  void on_attempt(NodeId node, MemberId candidate);
   void on_parent_changed() { parent_changes_.push_back(call_.now); }
-  void on_control(Seat seat) { ++grown(control_[seat], step_at(call_.now)); }
+  void on_control(NodeId node) { ++grown(control_[node], step_at(call_.now)); }
   // Call after any change to whether a host can acknowledge.
   void review_host();
   void tick();
@@ -54,8 +54,8 @@ class StrikeMeter {
     bool is_move = false;
     bool lost_host = false;
     uint64_t victims = 0;
-    std::vector<Watch> watches;  // by seat
-    std::map<MemberId, std::set<Seat>> askers;
+    std::vector<Watch> watches;  // by node
+    std::map<MemberId, std::set<NodeId>> askers;
   };
   struct CallFigures {
     uint32_t event = 0;
@@ -79,19 +79,19 @@ class StrikeMeter {
   static size_t step_at(Time time) { return time.time_since_epoch() / EventResults::kStep; }
   static size_t step_in(const Strike& strike, Time time);
   Strike& strike_for(uint32_t event, uint32_t round);
-  void affect(Strike& strike, Seat seat);
+  void affect(Strike& strike, NodeId node);
   void count_disconnected(const Strike& strike, Watch& watch, bool cut_off);
-  void review_cut_off(Strike& strike, Seat seat);
+  void review_cut_off(Strike& strike, NodeId node);
   void review_flood(uint32_t floor);
   Silence after_flood(Silence silence) const;
-  void note(Strike& strike, Seat seat, const Silence& whole, bool ended);
-  std::vector<Silence> open_silences(Seat seat) const;
+  void note(Strike& strike, NodeId node, const Silence& whole, bool ended);
+  std::vector<Silence> open_silences(NodeId node) const;
   static bool is_sampled(const Strike& strike, const Watch& watch);
   bool is_over(const Strike& strike) const;
-  void survey(Strike& strike, Seat seat);
+  void survey(Strike& strike, NodeId node);
   void close(Strike& strike);
-  void sample(Strike& strike, Seat seat, const std::vector<bool>& survivors);
-  void count_control(const Strike& strike, Seat seat);
+  void sample(Strike& strike, NodeId node, const std::vector<bool>& survivors);
+  void count_control(const Strike& strike, NodeId node);
   EventResults& results_of(const Strike& strike) {
     return grown(call_.results.events, strike.event);
   }
@@ -102,7 +102,7 @@ class StrikeMeter {
   std::vector<Strike> strikes_;
   std::vector<CallFigures> figures_;
   std::vector<Vacancy> vacancies_;
-  std::vector<std::vector<uint16_t>> control_;  // by seat and step
+  std::vector<std::vector<uint16_t>> control_;  // by node and step
   std::vector<Time> parent_changes_;
 };
 

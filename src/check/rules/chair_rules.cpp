@@ -13,54 +13,54 @@ constexpr Duration kTimeToMove = 2s;
 
 }  // namespace
 
-void ChairRules::on_started(Seat seat) {
-  SeatState& state = seats_[seat];
+void ChairRules::on_started(NodeId node) {
+  NodeState& state = nodes_[node];
   state = {.has_joined = state.has_joined,
            .is_admitted = state.is_admitted,
            .is_kept_out = is_closed_ && !state.has_joined && !state.is_admitted,
            .may_know_addresses = state.may_know_addresses};
-  const auto runs = [&](Seat one) { return one == seat || call_.members[one].running; };
-  for (Seat other = 0; other < call_.seats(); ++other) {
-    if (runs(other) && !seats_[other].is_kept_out &&
-        seats_[other].closed_since > call_.now - kTimeToMove) {
-      for (Seat each = 0; each < call_.seats(); ++each)
-        seats_[each].may_know_addresses |= runs(each);
+  const auto runs = [&](NodeId one) { return one == node || call_.members[one].running; };
+  for (NodeId other = 0; other < call_.nodes(); ++other) {
+    if (runs(other) && !nodes_[other].is_kept_out &&
+        nodes_[other].closed_since > call_.now - kTimeToMove) {
+      for (NodeId each = 0; each < call_.nodes(); ++each)
+        nodes_[each].may_know_addresses |= runs(each);
       break;
     }
   }
 }
 
-bool ChairRules::is_outside(Seat seat) const {
-  const SeatState& state = seats_[seat];
+bool ChairRules::is_outside(NodeId node) const {
+  const NodeState& state = nodes_[node];
   return !state.has_joined && !state.is_admitted &&
          (state.is_kept_out || (state.has_waited && has_had_lobby_));
 }
 
-void ChairRules::on_event(Seat seat, const Event& event) {
-  SeatState& state = seats_[seat];
+void ChairRules::on_event(NodeId node, const Event& event) {
+  NodeState& state = nodes_[node];
   if (const auto* applied = std::get_if<Applied>(&event)) {
-    on_applied(seat, *applied);
+    on_applied(node, *applied);
   } else if (const auto* skip = std::get_if<Forgotten>(&event); skip && skip->by_reopening) {
     state.last_index = skip->last;
     followed_ = std::max(followed_, skip->last);
   } else if (const auto* gone = std::get_if<Forgotten>(&event)) {
-    for (uint64_t index = gone->first; index <= gone->last; ++index) on_applied(seat, {index});
+    for (uint64_t index = gone->first; index <= gone->last; ++index) on_applied(node, {index});
   } else if (const auto* changed = std::get_if<StateChanged>(&event)) {
     state.has_connected |= changed->state == PeerState::kConnected;
     state.has_waited |= changed->state == PeerState::kWaiting;
   } else if (const auto* meeting = std::get_if<MeetingState>(&event)) {
-    on_received(seat, "the meeting's state");
+    on_received(node, "the meeting's state");
     state.hands = meeting->hands;
     state.closed_since =
         meeting->door == DoorState::kOpen ? kNever : std::min(state.closed_since, call_.now);
   } else if (std::holds_alternative<HostChanged>(event) ||
              std::holds_alternative<UnsavedLine>(event)) {
-    on_received(seat, "a member's name");
+    on_received(node, "a member's name");
   }
 }
 
-void ChairRules::on_applied(Seat seat, const Applied& event) {
-  SeatState& state = seats_[seat];
+void ChairRules::on_applied(NodeId node, const Applied& event) {
+  NodeState& state = nodes_[node];
   state.last_index = event.index;
   // It has yet to move to the room of that event's code.
   if (event.kind == EventKind::kDoor && state.closed_since != kNever)
@@ -68,14 +68,14 @@ void ChairRules::on_applied(Seat seat, const Applied& event) {
   if (event.index > followed_) early_.try_emplace(event.index, event);
   while (const auto next = early_.extract(followed_ + 1)) {
     ++followed_;
-    follow(seat, next.mapped());
+    follow(node, next.mapped());
   }
   // The log that it is applying may open the door, though no member has seen that stored.
-  if (!was_asked_open_) return on_received(seat, "an event");
+  if (!was_asked_open_) return on_received(node, "an event");
   state.has_had_event |= state.is_kept_out;
 }
 
-void ChairRules::follow(Seat witness, const Applied& event) {
+void ChairRules::follow(NodeId applier, const Applied& event) {
   using enum EventKind;
   const std::string& name = event.target.empty() ? event.from : event.target;
   if (event.kind == kHandRaised || event.kind == kHandLowered || event.kind == kLeave ||
@@ -87,17 +87,18 @@ void ChairRules::follow(Seat witness, const Applied& event) {
   }
   if (event.kind == kDoor) {
     is_closed_ = event.text != "open";
-    for (SeatState& state : seats_) state.is_kept_out &= is_closed_;
+    for (NodeState& state : nodes_) state.is_kept_out &= is_closed_;
   }
   has_had_lobby_ |= is_closed_ || event.kind == kKick;
-  if (const Seat sent_off = event.kind == kTurnAway ? call_.seat_named(name) : kNoSeat;
-      sent_off != kNoSeat)
-    seats_[sent_off].is_admitted = false;
-  const Seat seat = event.kind == kAdmit || event.kind == kJoin ? call_.seat_named(name) : kNoSeat;
-  if (seat == kNoSeat) return;
-  SeatState& state = seats_[seat];
+  if (const NodeId sent_off = event.kind == kTurnAway ? call_.node_named(name) : kNoNode;
+      sent_off != kNoNode)
+    nodes_[sent_off].is_admitted = false;
+  const NodeId node =
+      event.kind == kAdmit || event.kind == kJoin ? call_.node_named(name) : kNoNode;
+  if (node == kNoNode) return;
+  NodeState& state = nodes_[node];
   if (event.kind == kJoin && is_closed_ && !state.has_joined && !state.is_admitted) {
-    call_.violated(Violation::kOutsider, witness,
+    call_.violated(Violation::kOutsider, applier,
                    "applied {}'s join at index {}, though nobody had admitted it", name,
                    event.index);
   }
@@ -106,33 +107,33 @@ void ChairRules::follow(Seat witness, const Applied& event) {
 }
 
 // Word of an admission may have been lost with another machine, or lie past a gap.
-void ChairRules::report_leak(Seat seat, std::string_view what) {
+void ChairRules::report_leak(NodeId node, std::string_view what) {
   const auto is_unheard = [](const Member& one) {
     return !one.local && (one.lost || one.access.offline);
   };
   if (early_.empty() && std::ranges::none_of(call_.members, is_unheard))
-    call_.violated(Violation::kOutsider, seat, "was given {} while the door kept it out", what);
+    call_.violated(Violation::kOutsider, node, "was given {} while the door kept it out", what);
 }
 
-void ChairRules::on_datagram(Seat seat, Seat from) {
-  const SeatState& state = seats_[seat];
-  if (state.is_kept_out && !state.may_know_addresses && from < call_.seats() &&
-      seats_[from].has_joined)
-    report_leak(seat, fmt::format("{}'s address", call_.name_of(from)));
+void ChairRules::on_datagram(NodeId node, NodeId from) {
+  const NodeState& state = nodes_[node];
+  if (state.is_kept_out && !state.may_know_addresses && from < call_.nodes() &&
+      nodes_[from].has_joined)
+    report_leak(node, fmt::format("{}'s address", call_.name_of(from)));
 }
 
 void ChairRules::tick() {
-  for (Seat seat = 0; seat < call_.seats(); ++seat) {
-    SeatState& state = seats_[seat];
-    if (std::exchange(state.has_had_event, false)) on_received(seat, "an event");
-    const Member& member = call_.members[seat];
+  for (NodeId node = 0; node < call_.nodes(); ++node) {
+    NodeState& state = nodes_[node];
+    if (std::exchange(state.has_had_event, false)) on_received(node, "an event");
+    const Member& member = call_.members[node];
     if (!member.local || !member.live() || !state.has_connected || state.last_index == 0 ||
         state.last_index > followed_)
       continue;
     const std::vector<std::string>& due =
         std::prev(hands_from_.upper_bound(state.last_index))->second;
     if (state.hands == due) continue;
-    call_.violated(Violation::kHands, seat, "shows the hands [{}] at index {}, where they are [{}]",
+    call_.violated(Violation::kHands, node, "shows the hands [{}] at index {}, where they are [{}]",
                    fmt::to_string(fmt::join(state.hands, " ")), state.last_index,
                    fmt::to_string(fmt::join(due, " ")));
     state.hands = due;

@@ -14,26 +14,26 @@ class ChairRules {
  public:
   explicit ChairRules(CallState& call) : call_(call) {}
 
-  void add_seat() { seats_.emplace_back(); }
-  void on_started(Seat seat);
+  void add_node() { nodes_.emplace_back(); }
+  void on_started(NodeId node);
   void on_request(const Request& request) {
     was_asked_open_ |= request.kind == RequestKind::kDoor && request.target == "open";
   }
-  void on_event(Seat seat, const Event& event);
+  void on_event(NodeId node, const Event& event);
   // The peer has been given or sent something of the call.
-  void on_received(Seat seat, std::string_view what) {
-    if (seats_[seat].is_kept_out) [[unlikely]]
-      report_leak(seat, what);
+  void on_received(NodeId node, std::string_view what) {
+    if (nodes_[node].is_kept_out) [[unlikely]]
+      report_leak(node, what);
   }
   // Any datagram shows its sender's address.
-  void on_datagram(Seat seat, Seat from);
+  void on_datagram(NodeId node, NodeId from);
   void tick();
 
   // The peer has met a door that is not open and was never let in, so it is owed nothing.
-  bool is_outside(Seat seat) const;
+  bool is_outside(NodeId node) const;
 
  private:
-  struct SeatState {
+  struct NodeState {
     bool has_joined = false;
     bool is_admitted = false;
     // The rest are of its present run.
@@ -48,12 +48,12 @@ class ChairRules {
     Time closed_since = kNever;
   };
 
-  void on_applied(Seat seat, const Applied& event);
-  void follow(Seat witness, const Applied& event);
-  void report_leak(Seat seat, std::string_view what);
+  void on_applied(NodeId node, const Applied& event);
+  void follow(NodeId applier, const Applied& event);
+  void report_leak(NodeId node, std::string_view what);
 
   CallState& call_;
-  std::vector<SeatState> seats_;
+  std::vector<NodeState> nodes_;
   uint64_t followed_ = 0;              // every event up to this index
   std::map<uint64_t, Applied> early_;  // those past a gap
   bool was_asked_open_ = false;

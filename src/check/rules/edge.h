@@ -26,7 +26,7 @@ inline std::string text_of(const Epoch& epoch) {
 
 inline std::string describe(const CallState& call, const Edge& edge) {
   if (edge.other == kNobody) return "nobody";
-  return fmt::format("{} (generation {})", call.name_of(call.seat_of(edge.other)),
+  return fmt::format("{} (generation {})", call.name_of(call.node_of(edge.other)),
                      text_of(edge.generation));
 }
 

@@ -12,12 +12,12 @@ class HostlessRules {
  public:
   HostlessRules(CallState& call, const LogRules& log) : call_(call), log_(log) {}
 
-  void add_seat() { seats_.emplace_back(); }
+  void add_node() { nodes_.emplace_back(); }
   // Call each tick, and after any change to who has a host or says `disconnected`.
   void review();
-  void review(Seat seat);
-  void on_host_named(Seat seat);
-  void on_applied(Seat seat);
+  void review(NodeId node);
+  void on_host_named(NodeId node);
+  void on_applied(NodeId node);
   void on_transfer_ordered();
 
  private:
@@ -36,7 +36,7 @@ class HostlessRules {
   };
   // One host, as one peer has it.
   struct Tenure {
-    Seat host = kNoSeat;
+    NodeId host = kNoNode;
     Term term = 0;
     Time since;
   };
@@ -46,7 +46,7 @@ class HostlessRules {
     Stretch unreported;
     uint32_t fleeting_hosts = 0;
   };
-  struct SeatState {
+  struct NodeState {
     Tenure tenure;
     Tenure awaited;  // a host that has just begun, of which it has yet to hear
     Unserved unserved;
@@ -64,24 +64,24 @@ class HostlessRules {
     Time began_at = kLongAgo;
     Time able_at = kLongAgo;
     bool able = false;
-    std::vector<Time> reached_at;  // by seat, since it was last able
+    std::vector<Time> reached_at;  // by node, since it was last able
   };
 
-  bool overhears_host(Seat seat) const;
-  bool is_deaf(Seat seat) const;
-  bool was_struck(Seat seat, const Tenure& tenure) const;
-  void note_hosting(Seat seat);
-  void note_voters_in_turn(Seat seat);
-  void note_new_host(Seat seat);
-  void note_host(Seat seat);
-  void note_tenure(Seat seat);
-  void judge_fleeting_hosts(Seat seat, Paths paths);
-  void share_last_word(Seat seat);
-  void judge(Seat seat);
+  bool overhears_host(NodeId node) const;
+  bool is_deaf(NodeId node) const;
+  bool was_struck(NodeId node, const Tenure& tenure) const;
+  void note_hosting(NodeId node);
+  void note_voters_in_turn(NodeId node);
+  void note_new_host(NodeId node);
+  void note_host(NodeId node);
+  void note_tenure(NodeId node);
+  void judge_fleeting_hosts(NodeId node, Paths paths);
+  void share_last_word(NodeId node);
+  void judge(NodeId node);
 
   CallState& call_;
   const LogRules& log_;
-  std::vector<SeatState> seats_;
+  std::vector<NodeState> nodes_;
 };
 
 }  // namespace lanternhall::check

@@ -12,23 +12,23 @@ class LivenessRules {
   LivenessRules(CallState& call, const LogRules& log)
       : call_(call), log_(log), freshness_(call), spoke_at_(call.truth.floors, kLongAgo) {}
 
-  void add_seat() {
-    seats_.emplace_back();
+  void add_node() {
+    nodes_.emplace_back();
     passed_on_.emplace_back();
-    freshness_.add_seat();
+    freshness_.add_node();
   }
   // A run began, or woke from a pause: time that it was not there is not held against it.
-  void on_live(Seat seat);
+  void on_live(NodeId node);
   // These take only packets of a floor.
   void on_published(const Stamp& stamp);
-  void on_delivered(Seat seat, const Stamp& stamp);
+  void on_delivered(NodeId node, const Stamp& stamp);
   // A feed may come and go between two ticks.
-  void on_feed(Seat seat, Generation generation);
-  void on_feed_sent(Seat seat, MemberId child, Generation generation);
+  void on_feed(NodeId node, Generation generation);
+  void on_feed_sent(NodeId node, MemberId child, Generation generation);
   // Call before any change that would end a silence or excuse it.
-  void judge(Seat seat);
+  void judge(NodeId node);
   // It takes back `disconnected`, and has 6 s to make that true or to say it again.
-  void on_reconnecting(Seat seat) { seats_[seat].warned_until = call_.now; }
+  void on_reconnecting(NodeId node) { nodes_[node].warned_until = call_.now; }
   void tick();
 
  private:
@@ -37,7 +37,7 @@ class LivenessRules {
     Time lost_at = kLongAgo;  // an address was lacking between the peer and the holder
     Time let_off_at = kLongAgo;
   };
-  struct SeatState {
+  struct NodeState {
     Time media_at;
     Time parent_at;
     Time root_heard_at;
@@ -61,20 +61,20 @@ class LivenessRules {
     Time newest_sent_at;
   };
 
-  Time newest_from_parent(Seat seat, Generation generation) const;
-  void note_root(Seat seat);
-  bool fed_by_root(Seat seat) const;
-  bool is_owed(Seat seat, uint32_t floor, Paths paths) const;
-  bool media_is_due(Seat seat, Paths paths = Paths::kTrue) const;
-  void judge_floors(Seat seat);
-  void note_lateness(Seat seat, const Stamp& stamp);
-  void judge_orphan(Seat seat);
-  void judge_silence(Seat seat);
+  Time newest_from_parent(NodeId node, Generation generation) const;
+  void note_root(NodeId node);
+  bool fed_by_root(NodeId node) const;
+  bool is_owed(NodeId node, uint32_t floor, Paths paths) const;
+  bool media_is_due(NodeId node, Paths paths = Paths::kTrue) const;
+  void judge_floors(NodeId node);
+  void note_lateness(NodeId node, const Stamp& stamp);
+  void judge_orphan(NodeId node);
+  void judge_silence(NodeId node);
 
   CallState& call_;
   const LogRules& log_;
   Freshness freshness_;
-  std::vector<SeatState> seats_;
+  std::vector<NodeState> nodes_;
   std::vector<std::vector<PassedOn>> passed_on_;  // by parent; it outlasts a run
   std::vector<Time> spoke_at_;                    // on each floor
 };

@@ -6,7 +6,7 @@
 namespace lanternhall::check {
 namespace {
 
-// Flags of SeatState::silenced.
+// Flags of NodeState::silenced.
 constexpr uint8_t kMuted = 1;
 constexpr uint8_t kKicked = 2;
 
@@ -79,8 +79,8 @@ bool names_a_setting(EventKind kind) {
 
 }  // namespace
 
-void LogRules::on_started(Seat seat, Disk disk) {
-  SeatState& state = seats_[seat];
+void LogRules::on_started(NodeId node, Disk disk) {
+  NodeState& state = nodes_[node];
   // An old disk from before the peer was in the call is as good as empty.
   if (disk == Disk::kEmpty ||
       (disk == Disk::kOld && state.first_applied_at > state.stopped_at - kOldDiskAge)) {
@@ -90,10 +90,10 @@ void LogRules::on_started(Seat seat, Disk disk) {
   if (disk != Disk::kIntact && state.stopped_as_voter) state.lost_disk_at = call_.now;
 }
 
-void LogRules::on_stopped(Seat seat) {
-  SeatState& state = seats_[seat];
+void LogRules::on_stopped(NodeId node) {
+  NodeState& state = nodes_[node];
   state.stopped_at = call_.now;
-  state.stopped_as_voter = call_.is_voter(seat);
+  state.stopped_as_voter = call_.is_voter(node);
   state.last_index.reset();
   state.silenced.clear();
   state.notices_outlived += std::exchange(state.notice_in_doubt, false) || state.records ||
@@ -106,64 +106,64 @@ void LogRules::on_stopped(Seat seat) {
   state.given_up.reset();
 }
 
-bool LogRules::is_behind(Seat seat) const {
-  const SeatState& state = seats_[seat];
+bool LogRules::is_behind(NodeId node) const {
+  const NodeState& state = nodes_[node];
   return !log_.empty() &&
          state.last_index.value_or(state.highest_index.value_or(0)) < log_.rbegin()->first;
 }
 
-void LogRules::on_request(Seat seat, const Request& request) {
+void LogRules::on_request(NodeId node, const Request& request) {
   if (request.kind == RequestKind::kReopen) {
-    seats_[seat].reopen_requests.insert(request.id);
+    nodes_[node].reopen_requests.insert(request.id);
     ++reopenings_due_;
   }
   const std::optional<EventKind> kind = event_kind_of(request.kind);
   if (!kind) return;
-  Entry entry{*kind, call_.members[seat].name, request.target, request.text};
+  Entry entry{*kind, call_.members[node].name, request.target, request.text};
   if (names_a_setting(*kind)) std::swap(entry.target, entry.text);
   if (kind == EventKind::kHandLowered && entry.target.empty()) entry.target = entry.from;
   ++balances_[entry].requested;
-  seats_[seat].pending[request.id] = {entry, call_.now};
-  if (call_.members[seat].local) ++call_.results.events_requested;
+  nodes_[node].pending[request.id] = {entry, call_.now};
+  if (call_.members[node].local) ++call_.results.events_requested;
 }
 
-void LogRules::on_applied(Seat seat, const Applied& applied, bool needs_no_request) {
+void LogRules::on_applied(NodeId node, const Applied& applied, bool needs_no_request) {
   const Entry entry{applied.kind, applied.from, applied.target, applied.text};
   // A run that begins from a snapshot is bound by the orders that it stands for.
-  if (!seats_[seat].last_index) {
+  if (!nodes_[node].last_index) {
     for (const auto& [index, earlier] : log_) {
-      if (index < applied.index) obey(seat, earlier);
+      if (index < applied.index) obey(node, earlier);
     }
     // Perhaps nobody has been shown the ends of the last meeting's mutes.
     for (const auto& [target, index] : muted_at_) {
       if (index < orders_ended_ && orders_ended_ <= applied.index)
-        grown(seats_[seat].silenced, target) &= ~kMuted;
+        grown(nodes_[node].silenced, target) &= ~kMuted;
     }
   }
-  check_sequence(seat, applied.index);
+  check_sequence(node, applied.index);
   const auto [first, is_first] = log_.try_emplace(applied.index, entry);
   if (is_first) {
-    record_first(seat, applied.index, entry, needs_no_request);
+    record_first(node, applied.index, entry, needs_no_request);
     // Nobody is left to see a meeting's last events, which a newcomer's snapshot stands for.
-    for (Seat ahead = 0; ahead < call_.seats(); ++ahead) {
-      for (auto at = first; at != log_.end() && at->first <= seats_[ahead].last_index; ++at)
+    for (NodeId ahead = 0; ahead < call_.nodes(); ++ahead) {
+      for (auto at = first; at != log_.end() && at->first <= nodes_[ahead].last_index; ++at)
         obey(ahead, at->second);
     }
   } else if (first->second != entry) {
-    call_.violated(Violation::kOrder, seat, "applied {} at index {}, where another applied {}",
+    call_.violated(Violation::kOrder, node, "applied {} at index {}, where another applied {}",
                    describe(entry), applied.index, describe(first->second));
   }
   const auto acked = acked_.find(applied.index);
   if (acked != acked_.end() && acked->second.entry != entry) {
-    report_lost(seat, applied.index, describe(entry));
+    report_lost(node, applied.index, describe(entry));
   }
-  obey(seat, entry);
-  if (entry.from == call_.members[seat].name)
-    seats_[seat].is_signed_off = entry.kind == EventKind::kLeave && call_.members[seat].joined;
+  obey(node, entry);
+  if (entry.from == call_.members[node].name)
+    nodes_[node].is_signed_off = entry.kind == EventKind::kLeave && call_.members[node].joined;
 }
 
-void LogRules::on_forgotten(Seat seat, const Forgotten& forgotten) {
-  SeatState& state = seats_[seat];
+void LogRules::on_forgotten(NodeId node, const Forgotten& forgotten) {
+  NodeState& state = nodes_[node];
   if (forgotten.by_reopening) {
     // A reopening that was tried twice skips twice in a row.
     const bool is_first =
@@ -173,92 +173,94 @@ void LogRules::on_forgotten(Seat seat, const Forgotten& forgotten) {
     // What it skips must have been lost, and no new event may take a lost one's index.
     if (const auto used = log_.lower_bound(std::max(forgotten.first, lost_through_ + 1));
         (used != log_.end() && used->first <= forgotten.last) || !has_cause)
-      call_.violated(Violation::kGap, seat, "skipped from index {} for no reopening",
+      call_.violated(Violation::kGap, node, "skipped from index {} for no reopening",
                      forgotten.first);
-    check_sequence(seat, forgotten.first);
+    check_sequence(node, forgotten.first);
     state.last_index = state.highest_index = forgotten.last;
     return;
   }
   state.has_skipped = true;
   if (forgotten.last > std::max({deleted_through_, lost_through_, state.first_join_index})) {
-    call_.violated(Violation::kGap, seat, "was not given index {}, which it is owed",
+    call_.violated(Violation::kGap, node, "was not given index {}, which it is owed",
                    forgotten.last);
   }
   for (const auto& [index, entry] : log_) {
-    if (index <= forgotten.last) obey(seat, entry);
+    if (index <= forgotten.last) obey(node, entry);
   }
   for (uint64_t index = forgotten.first; index <= forgotten.last; ++index)
-    check_sequence(seat, index);
+    check_sequence(node, index);
 }
 
-void LogRules::check_sequence(Seat seat, uint64_t index) {
-  SeatState& state = seats_[seat];
+void LogRules::check_sequence(NodeId node, uint64_t index) {
+  NodeState& state = nodes_[node];
   const std::optional<uint64_t> before = state.last_index ? state.last_index : state.highest_index;
   if (before && index > *before + 1) {
-    call_.violated(Violation::kGap, seat, "applied index {} after {}", index, *before);
+    call_.violated(Violation::kGap, node, "applied index {} after {}", index, *before);
   } else if (state.last_index && index <= *state.last_index) {
-    call_.violated(Violation::kDuplicate, seat, "applied index {} after {} in the same run", index,
+    call_.violated(Violation::kDuplicate, node, "applied index {} after {} in the same run", index,
                    *state.last_index);
   } else if (!before && index > state.join_index.value_or(index)) {
-    call_.violated(Violation::kGap, seat, "began at index {}, past its own join", index);
+    call_.violated(Violation::kGap, node, "began at index {}, past its own join", index);
   }
   state.last_index = index;
   state.first_applied_at = std::min(state.first_applied_at, call_.now);
   state.highest_index = std::max(index, state.highest_index.value_or(0));
 }
 
-void LogRules::record_first(Seat seat, uint64_t index, const Entry& entry, bool needs_no_request) {
-  const Seat author = call_.seat_named(entry.from);
-  if (entry.kind == EventKind::kJoin && author != kNoSeat) {
-    seats_[author].join_index = index;
-    seats_[author].first_join_index = std::min(seats_[author].first_join_index, index);
+void LogRules::record_first(NodeId node, uint64_t index, const Entry& entry,
+                            bool needs_no_request) {
+  const NodeId author = call_.node_named(entry.from);
+  if (entry.kind == EventKind::kJoin && author != kNoNode) {
+    nodes_[author].join_index = index;
+    nodes_[author].first_join_index = std::min(nodes_[author].first_join_index, index);
   }
   if (entry.kind == EventKind::kJoin || entry.kind == EventKind::kLeave) {
     // Nobody is answered for these, so being applied anywhere is their acknowledgement.
     acked_.try_emplace(index, Acknowledged{entry, call_.now});
     return;
   }
-  if (const Seat target = entry.kind == EventKind::kMute ? call_.seat_named(entry.target) : kNoSeat;
-      target != kNoSeat)
+  if (const NodeId target =
+          entry.kind == EventKind::kMute ? call_.node_named(entry.target) : kNoNode;
+      target != kNoNode)
     muted_at_[target] = std::max(muted_at_[target], index);
-  if (needs_no_request || (author != kNoSeat && is_withdrawn_by_restart(author, entry))) return;
+  if (needs_no_request || (author != kNoNode && is_withdrawn_by_restart(author, entry))) return;
   // A machine that was lost may never have told of its peers' last requests.
-  if (author != kNoSeat && call_.members[author].lost) return;
+  if (author != kNoNode && call_.members[author].lost) return;
   Balance& balance = balances_[entry];
   if (++balance.applied > balance.requested) {
-    call_.violated(Violation::kDuplicate, author == kNoSeat ? seat : author,
+    call_.violated(Violation::kDuplicate, author == kNoNode ? node : author,
                    "has {} applied {} times, last at index {}, for {} requests", describe(entry),
                    balance.applied, index, balance.requested);
   }
 }
 
 // A notice of recording ends with the run that gave it.
-bool LogRules::is_withdrawn_by_restart(Seat author, const Entry& entry) {
+bool LogRules::is_withdrawn_by_restart(NodeId author, const Entry& entry) {
   if (entry.kind != EventKind::kRecording) return false;
-  SeatState& state = seats_[author];
+  NodeState& state = nodes_[author];
   const bool ends = std::exchange(state.records, entry.text == "on") && !state.records;
   if (!ends || state.notices_outlived == 0) return false;
   --state.notices_outlived;
   return true;
 }
 
-void LogRules::obey(Seat seat, const Entry& entry) {
-  const Seat target = entry.target.empty() ? kNoSeat : call_.seat_named(entry.target);
-  if (target == kNoSeat) return;
-  uint8_t& silenced = grown(seats_[seat].silenced, target);
+void LogRules::obey(NodeId node, const Entry& entry) {
+  const NodeId target = entry.target.empty() ? kNoNode : call_.node_named(entry.target);
+  if (target == kNoNode) return;
+  uint8_t& silenced = grown(nodes_[node].silenced, target);
   if (entry.kind == EventKind::kMute) silenced |= kMuted;
   if (entry.kind == EventKind::kUnmute) silenced &= ~kMuted;
   if (entry.kind == EventKind::kKick) silenced |= kKicked;
 }
 
-void LogRules::on_unbanned(Seat seat, const std::string& name) {
-  if (const Seat target = call_.seat_named(name); target != kNoSeat)
-    grown(seats_[seat].silenced, target) &= ~kKicked;
+void LogRules::on_unbanned(NodeId node, const std::string& name) {
+  if (const NodeId target = call_.node_named(name); target != kNoNode)
+    grown(nodes_[node].silenced, target) &= ~kKicked;
 }
 
-bool LogRules::may_be_silenced(Seat speaker) const {
-  for (Seat seat = 0; seat < call_.seats(); ++seat) {
-    if (has_silenced(seat, speaker)) return true;
+bool LogRules::may_be_silenced(NodeId speaker) const {
+  for (NodeId node = 0; node < call_.nodes(); ++node) {
+    if (has_silenced(node, speaker)) return true;
   }
   return std::ranges::any_of(balances_, [&](const std::pair<const Entry, Balance>& request) {
     const auto& [entry, balance] = request;
@@ -267,75 +269,76 @@ bool LogRules::may_be_silenced(Seat speaker) const {
   });
 }
 
-std::vector<Seat> LogRules::awaited_kicks(Seat seat) const {
-  std::vector<Seat> targets;
-  for (const auto& [id, request] : seats_[seat].pending) {
+std::vector<NodeId> LogRules::awaited_kicks(NodeId node) const {
+  std::vector<NodeId> targets;
+  for (const auto& [id, request] : nodes_[node].pending) {
     if (request.entry.kind != EventKind::kKick) continue;
-    if (const Seat target = call_.seat_named(request.entry.target); target != kNoSeat)
+    if (const NodeId target = call_.node_named(request.entry.target); target != kNoNode)
       targets.push_back(target);
   }
   return targets;
 }
 
-bool LogRules::has_kicked(Seat seat, Seat target) const {
-  return has_silenced(seat, target) && (seats_[seat].silenced[target] & kKicked) != 0;
+bool LogRules::has_kicked(NodeId node, NodeId target) const {
+  return has_silenced(node, target) && (nodes_[node].silenced[target] & kKicked) != 0;
 }
 
-void LogRules::on_acked(Seat seat, const Acked& acked) {
-  const auto request = seats_[seat].pending.extract(acked.request);
+void LogRules::on_acked(NodeId node, const Acked& acked) {
+  const auto request = nodes_[node].pending.extract(acked.request);
   if (request.empty() || !acked.index) return;
   const Entry& entry = request.mapped().entry;
-  if (call_.members[seat].local) {
+  if (call_.members[node].local) {
     ++call_.results.events_acked;
     call_.results.ack_us.add((call_.now - request.mapped().at).count());
   }
   const uint64_t index = *acked.index;
-  if (acked_.contains(index)) report_lost(seat, index, "another acknowledged request");
+  if (acked_.contains(index)) report_lost(node, index, "another acknowledged request");
   acked_[index] = {entry, call_.now};
   const auto applied = log_.find(index);
   if (applied != log_.end() && applied->second != entry) {
-    report_lost(seat, index, describe(applied->second));
+    report_lost(node, index, describe(applied->second));
   }
 }
 
-void LogRules::on_refused(Seat seat, const Refused& refused) {
-  if (seats_[seat].reopen_requests.erase(refused.request) > 0 && !refused.may_have_applied &&
+void LogRules::on_refused(NodeId node, const Refused& refused) {
+  if (nodes_[node].reopen_requests.erase(refused.request) > 0 && !refused.may_have_applied &&
       reopenings_due_ > 0)
     --reopenings_due_;
-  const auto request = seats_[seat].pending.extract(refused.request);
+  const auto request = nodes_[node].pending.extract(refused.request);
   if (request.empty()) return;
   // Such a mute is as sure to stay out of the log as any that is refused.
   const EventKind kind = request.mapped().entry.kind;
-  const bool is_unstored = refused.why == kMayHaveBeenObeyed &&
-                           (kind == EventKind::kMuteMicrophone || kind == EventKind::kMuteAll);
+  const bool is_unstored = refused.cause == Cause::kMayHaveBeenObeyed &&
+                           (kind == EventKind::kMute || kind == EventKind::kMuteMicrophone ||
+                            kind == EventKind::kMuteAll);
   if (refused.may_have_applied && !is_unstored) {
-    seats_[seat].notice_in_doubt |= kind == EventKind::kRecording;
-    if (!seats_[seat].has_skipped) seats_[seat].given_up = request.mapped().entry;
+    nodes_[node].notice_in_doubt |= kind == EventKind::kRecording;
+    if (!nodes_[node].has_skipped) nodes_[node].given_up = request.mapped().entry;
     return;
   }
   Balance& balance = balances_[request.mapped().entry];
   if (--balance.requested < balance.applied) {
-    call_.violated(Violation::kDuplicate, seat, "was refused {}, which took effect",
+    call_.violated(Violation::kDuplicate, node, "was refused {}, which took effect",
                    describe(request.mapped().entry));
   }
 }
 
-void LogRules::on_exit(Seat seat) {
-  SeatState& state = seats_[seat];
+void LogRules::on_exit(NodeId node) {
+  NodeState& state = nodes_[node];
   if (const auto entry = std::exchange(state.given_up, {}); entry && state.is_signed_off) {
-    call_.violated(Violation::kGap, seat, "saw its own leave, yet was not told the fate of {}",
+    call_.violated(Violation::kGap, node, "saw its own leave, yet was not told the fate of {}",
                    describe(*entry));
   }
   for (const auto& [id, request] : std::exchange(state.pending, {}))
-    call_.violated(Violation::kGap, seat, "ended with no answer to {}", describe(request.entry));
+    call_.violated(Violation::kGap, node, "ended with no answer to {}", describe(request.entry));
 }
 
 // Only a run that skips events, or ends before the log has signed it off, cannot know a fate.
 void LogRules::tick() {
-  for (Seat seat = 0; seat < call_.seats(); ++seat) {
-    std::optional<Entry>& entry = seats_[seat].given_up;
-    if (entry && call_.members[seat].local)
-      call_.violated(Violation::kGap, seat, "runs on, yet was not told the fate of {}",
+  for (NodeId node = 0; node < call_.nodes(); ++node) {
+    std::optional<Entry>& entry = nodes_[node].given_up;
+    if (entry && call_.members[node].local)
+      call_.violated(Violation::kGap, node, "runs on, yet was not told the fate of {}",
                      describe(*entry));
     entry.reset();
   }
@@ -343,9 +346,9 @@ void LogRules::tick() {
 
 // An event can also be lost off the end of the log, with nothing applied in its place.
 void LogRules::finish() {
-  const Seat host = call_.host();
+  const NodeId host = call_.host();
   if (!call_.can_acknowledge(host)) return;
-  const SeatState& state = seats_[host];
+  const NodeState& state = nodes_[host];
   const uint64_t end = state.last_index.value_or(state.highest_index.value_or(0));
   for (auto next = acked_.upper_bound(end); next != acked_.end();) {
     const auto& [index, acked] = *next++;
@@ -355,13 +358,13 @@ void LogRules::finish() {
 
 bool LogRules::has_lost_two_disks(const Acknowledged& acked) const {
   return std::ranges::count_if(
-             seats_, [&](const SeatState& state) { return state.lost_disk_at >= acked.at; }) > 1;
+             nodes_, [&](const NodeState& state) { return state.lost_disk_at >= acked.at; }) > 1;
 }
 
-void LogRules::report_lost(Seat seat, uint64_t index, std::string_view instead) {
+void LogRules::report_lost(NodeId node, uint64_t index, std::string_view instead) {
   const Acknowledged acked = acked_.extract(index).mapped();
   if (has_lost_two_disks(acked)) return;
-  call_.violated(Violation::kAckedLost, seat, "has {} at index {}, where {} was acknowledged",
+  call_.violated(Violation::kAckedLost, node, "has {} at index {}, where {} was acknowledged",
                  instead, index, describe(acked.entry));
 }
 

@@ -17,36 +17,36 @@ class LogRules {
  public:
   explicit LogRules(CallState& call) : call_(call) {}
 
-  void add_seat() { seats_.emplace_back(); }
-  void on_started(Seat seat, Disk disk);
-  void on_stopped(Seat seat);
-  void on_lost(Seat seat) { seats_[seat].highest_index.reset(); }
-  void on_request(Seat seat, const Request& request);
-  void on_applied(Seat seat, const Applied& applied, bool needs_no_request);
-  void on_forgotten(Seat seat, const Forgotten& forgotten);
-  void on_unbanned(Seat seat, const std::string& name);
-  void on_acked(Seat seat, const Acked& acked);
-  void on_refused(Seat seat, const Refused& refused);
+  void add_node() { nodes_.emplace_back(); }
+  void on_started(NodeId node, Disk disk);
+  void on_stopped(NodeId node);
+  void on_lost(NodeId node) { nodes_[node].highest_index.reset(); }
+  void on_request(NodeId node, const Request& request);
+  void on_applied(NodeId node, const Applied& applied, bool needs_no_request);
+  void on_forgotten(NodeId node, const Forgotten& forgotten);
+  void on_unbanned(NodeId node, const std::string& name);
+  void on_acked(NodeId node, const Acked& acked);
+  void on_refused(NodeId node, const Refused& refused);
   void on_deleted(uint64_t through) { deleted_through_ = std::max(deleted_through_, through); }
   void on_orders_ended(uint64_t index) { orders_ended_ = std::max(orders_ended_, index); }
   void on_keeper_forgot() { lost_through_ = log_.empty() ? 0 : log_.rbegin()->first; }
   // So many servers have lost their disks that a moderator's peer may reopen the call unasked.
   void on_quorum_lost() { ++reopenings_due_; }
   // The run has said that it is over.
-  void on_exit(Seat seat);
+  void on_exit(NodeId node);
   void tick();
   void finish();
 
   // Whether another peer has applied an event that this one has yet to.
-  bool is_behind(Seat seat) const;
+  bool is_behind(NodeId node) const;
   // Whether anyone may hold a mute or a kick of the speaker, committed or not.
-  bool may_be_silenced(Seat speaker) const;
+  bool may_be_silenced(NodeId speaker) const;
   // Those whose kicks it has asked for, with no answer yet.
-  std::vector<Seat> awaited_kicks(Seat seat) const;
-  bool has_kicked(Seat seat, Seat target) const;
-  // Whether `seat` has applied a mute or a kick of `speaker` that still stands.
-  bool has_silenced(Seat seat, Seat speaker) const {
-    const std::vector<uint8_t>& silenced = seats_[seat].silenced;
+  std::vector<NodeId> awaited_kicks(NodeId node) const;
+  bool has_kicked(NodeId node, NodeId target) const;
+  // Whether `node` has applied a mute or a kick of `speaker` that still stands.
+  bool has_silenced(NodeId node, NodeId speaker) const {
+    const std::vector<uint8_t>& silenced = nodes_[node].silenced;
     return speaker < silenced.size() && silenced[speaker] != 0;
   }
 
@@ -70,7 +70,7 @@ class LogRules {
     uint32_t requested = 0;  // and not refused
     uint32_t applied = 0;
   };
-  struct SeatState {
+  struct NodeState {
     std::optional<uint64_t> last_index;     // in this run
     std::optional<uint64_t> highest_index;  // since its disk was last emptied
     std::optional<uint64_t> join_index;
@@ -92,19 +92,19 @@ class LogRules {
   };
 
   bool has_lost_two_disks(const Acknowledged& acked) const;
-  void check_sequence(Seat seat, uint64_t index);
-  void record_first(Seat seat, uint64_t index, const Entry& entry, bool needs_no_request);
-  bool is_withdrawn_by_restart(Seat author, const Entry& entry);
-  void obey(Seat seat, const Entry& entry);
-  void report_lost(Seat seat, uint64_t index, std::string_view instead);
+  void check_sequence(NodeId node, uint64_t index);
+  void record_first(NodeId node, uint64_t index, const Entry& entry, bool needs_no_request);
+  bool is_withdrawn_by_restart(NodeId author, const Entry& entry);
+  void obey(NodeId node, const Entry& entry);
+  void report_lost(NodeId node, uint64_t index, std::string_view instead);
   static std::string describe(const Entry& entry);
 
   CallState& call_;
-  std::vector<SeatState> seats_;
+  std::vector<NodeState> nodes_;
   std::map<uint64_t, Entry> log_;  // as first applied anywhere
   std::map<uint64_t, Acknowledged> acked_;
   std::map<Entry, Balance> balances_;
-  std::map<Seat, uint64_t> muted_at_;  // the last index
+  std::map<NodeId, uint64_t> muted_at_;  // the last index
   uint64_t orders_ended_ = 0;
   uint64_t deleted_through_ = 0;
   uint64_t lost_through_ = 0;  // by the keeper

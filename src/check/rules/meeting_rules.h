@@ -15,14 +15,14 @@ class MeetingRules {
  public:
   explicit MeetingRules(CallState& call) : call_(call) {}
 
-  void add_seat() { seats_.emplace_back(); }
-  void on_started(Seat seat);
-  void on_leaving(Seat seat);
-  void on_request(Seat seat, const Request& request);
-  void on_event(Seat seat, const Event& event);
-  void on_deliver(Seat seat, Seat speaker, Time captured) {
-    if (seats_[seat].first_meeting > 1) [[unlikely]]
-      check_device(seat, speaker, captured);
+  void add_node() { nodes_.emplace_back(); }
+  void on_started(NodeId node);
+  void on_leaving(NodeId node);
+  void on_request(NodeId node, const Request& request);
+  void on_event(NodeId node, const Event& event);
+  void on_deliver(NodeId node, NodeId speaker, Time captured) {
+    if (nodes_[node].first_meeting > 1) [[unlikely]]
+      check_device(node, speaker, captured);
   }
   void tick();
 
@@ -32,7 +32,7 @@ class MeetingRules {
   bool may_follow_end_of_orders(const Applied& event) const;
 
  private:
-  struct SeatState {
+  struct NodeState {
     // Meetings are numbered from 1.
     size_t first_meeting = 0;
     size_t last_meeting = 0;
@@ -62,24 +62,24 @@ class MeetingRules {
     std::map<RequestId, Line> lines;  // that have no answer yet
     Time switched_off_at = kLongAgo;
     size_t switched_off_in = 0;
-    Seat heard_by = kNoSeat;  // a newcomer of a later meeting
+    NodeId heard_by = kNoNode;  // a newcomer of a later meeting
   };
 
-  void on_applied(Seat seat, const Applied& event);
-  void follow(Seat witness, const Applied& event);
-  void follow_join(Seat witness, Seat joiner, const Applied& event);
-  void follow_next_meeting(Seat witness, const Applied& join);
-  void follow_mute(Seat witness, const Applied& event);
+  void on_applied(NodeId node, const Applied& event);
+  void follow(NodeId applier, const Applied& event);
+  void follow_join(NodeId applier, NodeId joiner, const Applied& event);
+  void follow_next_meeting(NodeId applier, const Applied& join);
+  void follow_mute(NodeId applier, const Applied& event);
   bool has_people() const;
   bool may_end_orders() const;
   bool must_end_orders() const;
   void note_company();
-  void check_line(Seat seat, const Acked& acked);
-  void check_newcomer(Seat seat);
-  void check_device(Seat seat, Seat speaker, Time captured);
+  void check_line(NodeId node, const Acked& acked);
+  void check_newcomer(NodeId node);
+  void check_device(NodeId node, NodeId speaker, Time captured);
 
   CallState& call_;
-  std::vector<SeatState> seats_;
+  std::vector<NodeState> nodes_;
   uint64_t followed_ = 0;                        // every event up to this index
   std::map<uint64_t, Applied> early_;            // those past a gap
   std::vector<uint64_t> first_indexes_;          // of each meeting

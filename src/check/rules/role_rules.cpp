@@ -12,21 +12,21 @@ constexpr int kDuelRoundTrips = 10;
 
 }  // namespace
 
-void RoleRules::on_stopped(Seat seat) {
-  call_.members[seat].hosting = 0;
-  call_.members[seat].reign.reset();
+void RoleRules::on_stopped(NodeId node) {
+  call_.members[node].hosting = 0;
+  call_.members[node].reign.reset();
 }
 
-void RoleRules::on_trace(Seat seat, const Trace& step) {
-  Member& member = call_.members[seat];
+void RoleRules::on_trace(NodeId node, const Trace& step) {
+  Member& member = call_.members[node];
   switch (step.kind) {
     case TraceKind::kOriginated:
       member.originated_at = call_.now;
       if (member.reign != step.epoch) [[unlikely]]
-        claim(seat, step.epoch);
+        claim(node, step.epoch);
       break;
     case TraceKind::kRootBegan:
-      begin_as_root(seat, step.epoch);
+      begin_as_root(node, step.epoch);
       break;
     case TraceKind::kRootEnded:
       member.reign.reset();
@@ -34,19 +34,19 @@ void RoleRules::on_trace(Seat seat, const Trace& step) {
     case TraceKind::kSwapped:
       // It has joined a tree. If it is a root again by the next tick, that is another duel.
       std::erase_if(duels_, [&](const auto& duel) {
-        return duel.first.first == seat || duel.first.second == seat;
+        return duel.first.first == node || duel.first.second == node;
       });
       break;
     case TraceKind::kHostBegan:
       call_.awaits_reopening = false;
-      begin_hosting(seat, step.term);
+      begin_hosting(node, step.term);
       break;
     case TraceKind::kHostEnded:
       if (member.hosting <= step.term) member.hosting = 0;
       break;
     case TraceKind::kVotersProposed:
     case TraceKind::kVotersChanged:
-      change_voters(seat, step);
+      change_voters(node, step);
       break;
     case TraceKind::kMayVote:
       member.may_vote = true;
@@ -56,44 +56,44 @@ void RoleRules::on_trace(Seat seat, const Trace& step) {
   }
 }
 
-void RoleRules::begin_hosting(Seat seat, Term term) {
-  const Seat host = history_of(seat).hosts.try_emplace(term, seat).first->second;
-  if (host != seat) {
-    call_.violated(Violation::kTwoHosts, seat, "hosts term {}, and so does {}", term,
+void RoleRules::begin_hosting(NodeId node, Term term) {
+  const NodeId host = history_of(node).hosts.try_emplace(term, node).first->second;
+  if (host != node) {
+    call_.violated(Violation::kTwoHosts, node, "hosts term {}, and so does {}", term,
                    call_.name_of(host));
   }
-  call_.members[seat].hosting = term;
-  const Seat previous = std::exchange(last_host_, seat);
-  if (previous == kNoSeat || previous == seat) return;
-  if (call_.members[seat].local) ++call_.results.handoffs;
+  call_.members[node].hosting = term;
+  const NodeId previous = std::exchange(last_host_, node);
+  if (previous == kNoNode || previous == node) return;
+  if (call_.members[node].local) ++call_.results.handoffs;
   if (call_.measuring()) ++host_changes_;
 }
 
 // A root that raises its own epoch changes nothing, unless it takes the tree back that way.
-void RoleRules::begin_as_root(Seat seat, const Epoch& epoch) {
-  const auto& roots = history_of(seat).roots;
+void RoleRules::begin_as_root(NodeId node, const Epoch& epoch) {
+  const auto& roots = history_of(node).roots;
   const bool newest = roots.empty() || epoch > roots.rbegin()->first;
-  claim(seat, epoch);
-  const bool was_root = std::exchange(call_.members[seat].reign, epoch).has_value();
+  claim(node, epoch);
+  const bool was_root = std::exchange(call_.members[node].reign, epoch).has_value();
   if (was_root && !newest) return;
-  const Seat previous = std::exchange(last_root_, seat);
-  if (previous != kNoSeat && previous != seat && call_.measuring()) ++root_changes_;
+  const NodeId previous = std::exchange(last_root_, node);
+  if (previous != kNoNode && previous != node && call_.measuring()) ++root_changes_;
 }
 
-void RoleRules::claim(Seat seat, const Epoch& epoch) {
-  const std::pair claimant{seat, call_.members[seat].run};
-  const auto& first = history_of(seat).roots.try_emplace(epoch, claimant).first->second;
+void RoleRules::claim(NodeId node, const Epoch& epoch) {
+  const std::pair claimant{node, call_.members[node].run};
+  const auto& first = history_of(node).roots.try_emplace(epoch, claimant).first->second;
   if (first == claimant) return;
-  call_.violated(Violation::kTwoHosts, seat, "is the root of epoch {}, as {} was in its run {}",
+  call_.violated(Violation::kTwoHosts, node, "is the root of epoch {}, as {} was in its run {}",
                  text_of(epoch), call_.name_of(first.first), first.second);
 }
 
 // Some disk may hold any proposal that no later commit has settled.
-void RoleRules::change_voters(Seat seat, const Trace& step) {
+void RoleRules::change_voters(NodeId node, const Trace& step) {
   const Position position{step.term, step.detail};
-  History& history = history_of(seat);
+  History& history = history_of(node);
   if (position < history.voters_position) return;
-  Council& council = call_.councils[call_.members[seat].history];
+  Council& council = call_.councils[call_.members[node].history];
   auto& proposals = history.proposals;
   proposals[position].assign(step.voters.begin(), step.voters.end());
   if (step.kind == TraceKind::kVotersChanged) {
@@ -106,13 +106,13 @@ void RoleRules::change_voters(Seat seat, const Trace& step) {
 }
 
 void RoleRules::tick() {
-  std::vector<Seat> roots;
-  for (Seat seat = 0; seat < call_.seats(); ++seat) {
-    if (call_.members[seat].reign && call_.members[seat].live()) roots.push_back(seat);
+  std::vector<NodeId> roots;
+  for (NodeId node = 0; node < call_.nodes(); ++node) {
+    if (call_.members[node].reign && call_.members[node].live()) roots.push_back(node);
   }
   const auto earlier = std::exchange(duels_, {});
-  for (const Seat first : roots) {
-    for (const Seat second : roots) {
+  for (const NodeId first : roots) {
+    for (const NodeId second : roots) {
       if (first >= second || !call_.has_path(first, second, Paths::kKnown) ||
           !call_.fits_one_tree(first))
         continue;
@@ -124,7 +124,7 @@ void RoleRules::tick() {
   }
 }
 
-void RoleRules::judge(Seat first, Seat second, Duel& duel) {
+void RoleRules::judge(NodeId first, NodeId second, Duel& duel) {
   const Member& one = call_.members[first];
   const Member& other = call_.members[second];
   duel.round_trip = std::max(duel.round_trip, 2 * (one.access.delay + other.access.delay));

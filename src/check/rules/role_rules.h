@@ -12,8 +12,8 @@ class RoleRules {
  public:
   explicit RoleRules(CallState& call) : call_(call) {}
 
-  void on_stopped(Seat seat);
-  void on_trace(Seat seat, const Trace& step);
+  void on_stopped(NodeId node);
+  void on_trace(NodeId node, const Trace& step);
   void tick();
   uint64_t host_changes() const { return host_changes_; }
   uint64_t root_changes() const { return root_changes_; }
@@ -21,8 +21,8 @@ class RoleRules {
  private:
   using Position = std::pair<Term, uint64_t>;
   struct History {
-    std::map<Term, Seat> hosts;
-    std::map<Epoch, std::pair<Seat, uint32_t>> roots;  // with the run
+    std::map<Term, NodeId> hosts;
+    std::map<Epoch, std::pair<NodeId, uint32_t>> roots;  // with the run
     std::map<Position, std::vector<MemberId>> proposals;
     Position voters_position;
   };
@@ -33,18 +33,18 @@ class RoleRules {
     bool counted = false;
   };
 
-  History& history_of(Seat seat) { return histories_[call_.members[seat].history]; }
-  void begin_hosting(Seat seat, Term term);
-  void begin_as_root(Seat seat, const Epoch& epoch);
-  void claim(Seat seat, const Epoch& epoch);
-  void change_voters(Seat seat, const Trace& step);
-  void judge(Seat first, Seat second, Duel& duel);
+  History& history_of(NodeId node) { return histories_[call_.members[node].history]; }
+  void begin_hosting(NodeId node, Term term);
+  void begin_as_root(NodeId node, const Epoch& epoch);
+  void claim(NodeId node, const Epoch& epoch);
+  void change_voters(NodeId node, const Trace& step);
+  void judge(NodeId first, NodeId second, Duel& duel);
 
   CallState& call_;
   std::map<HistoryId, History> histories_;
-  std::map<std::pair<Seat, Seat>, Duel> duels_;
-  Seat last_host_ = kNoSeat;
-  Seat last_root_ = kNoSeat;
+  std::map<std::pair<NodeId, NodeId>, Duel> duels_;
+  NodeId last_host_ = kNoNode;
+  NodeId last_root_ = kNoNode;
   uint64_t host_changes_ = 0;
   uint64_t root_changes_ = 0;
 };

@@ -13,32 +13,33 @@ Held* find(std::vector<Held>& held, const Edge& edge) {
 
 }  // namespace
 
-void SlotRules::on_stopped(Seat seat) {
-  SeatState& state = seats_[seat];
+void SlotRules::on_stopped(NodeId node) {
+  NodeState& state = nodes_[node];
   for (const Slot& slot : std::exchange(state.slots, {})) state.ended.insert(slot.edge);
   for (const Grant& grant : std::exchange(state.grants, {})) state.ended.insert(grant.edge);
   state.claimable = {};
 }
 
 template <class Held>
-Held* SlotRules::use(Seat seat, std::vector<Held>& held, const Edge& edge, std::string_view deed) {
+Held* SlotRules::use(NodeId node, std::vector<Held>& held, const Edge& edge,
+                     std::string_view deed) {
   Held* found = find(held, edge);
   if (found == nullptr) [[unlikely]] {
-    call_.violated(Violation::kRevived, seat, "{} {}, which it does not hold", deed,
+    call_.violated(Violation::kRevived, node, "{} {}, which it does not hold", deed,
                    describe(call_, edge));
   } else if (call_.now > found->expires) [[unlikely]] {
-    call_.violated(Violation::kRevived, seat, "{} {}, {:.0f} ms after its lease", deed,
+    call_.violated(Violation::kRevived, node, "{} {}, {:.0f} ms after its lease", deed,
                    describe(call_, edge), to_ms(call_.now - found->expires));
   }
   return found;
 }
 
-void SlotRules::on_trace(Seat seat, const Trace& step) {
+void SlotRules::on_trace(NodeId node, const Trace& step) {
   const Edge edge{step.other, step.generation};
-  SeatState& state = seats_[seat];
+  NodeState& state = nodes_[node];
   switch (step.kind) {
     case TraceKind::kFeedSent:
-      if (Slot* slot = use(seat, state.slots, edge, "fed the slot of")) slot->fed_at = call_.now;
+      if (Slot* slot = use(node, state.slots, edge, "fed the slot of")) slot->fed_at = call_.now;
       break;
     case TraceKind::kVideoWithheld:
     case TraceKind::kVideoRestored:
@@ -47,13 +48,13 @@ void SlotRules::on_trace(Seat seat, const Trace& step) {
       }
       break;
     case TraceKind::kStandbySent:
-      use(seat, state.grants, edge, "sent under the standby grant of");
+      use(node, state.grants, edge, "sent under the standby grant of");
       break;
     case TraceKind::kSlotGranted:
-      grant_slot(seat, edge, step);
+      grant_slot(node, edge, step);
       break;
     case TraceKind::kSlotRenewed:
-      if (Slot* slot = use(seat, state.slots, edge, "renewed the slot of")) {
+      if (Slot* slot = use(node, state.slots, edge, "renewed the slot of")) {
         slot->expires = end_of_lease(call_.now, step.lease);
       }
       break;
@@ -63,62 +64,62 @@ void SlotRules::on_trace(Seat seat, const Trace& step) {
       }
       break;
     case TraceKind::kStandbyGranted:
-      grant_standby(seat, edge, step);
+      grant_standby(node, edge, step);
       break;
     case TraceKind::kStandbyFreed:
-      free_standby(seat, edge);
+      free_standby(node, edge);
       break;
     default:
       break;
   }
 }
 
-void SlotRules::grant_slot(Seat seat, const Edge& edge, const Trace& step) {
-  SeatState& state = seats_[seat];
+void SlotRules::grant_slot(NodeId node, const Edge& edge, const Trace& step) {
+  NodeState& state = nodes_[node];
   if (find(state.slots, edge) != nullptr) return;
   const bool claims = state.claimable == edge && call_.now <= state.claimable_until;
   if (claims) state.claimable = {};
   if (state.ended.contains(edge) && !claims) {
-    call_.violated(Violation::kRevived, seat, "granted {} again after it had ended",
+    call_.violated(Violation::kRevived, node, "granted {} again after it had ended",
                    describe(call_, edge));
   }
   state.slots.push_back({edge, end_of_lease(call_.now, step.lease)});
   // The room stated with a slot may be that for video, which standby grants do not take.
-  const size_t standby = most_standing_by(seat);
+  const size_t standby = most_standing_by(node);
   if (state.slots.size() > step.detail || state.slots.size() + standby > call_.truth.max_children) {
-    call_.violated(Violation::kOverbooked, seat,
+    call_.violated(Violation::kOverbooked, node,
                    "granted {} slot {} beside {} standby grants, with room for {} and a cap of {}",
                    describe(call_, edge), state.slots.size(), standby, step.detail,
                    call_.truth.max_children);
   }
 }
 
-void SlotRules::grant_standby(Seat seat, const Edge& edge, const Trace& step) {
-  SeatState& state = seats_[seat];
+void SlotRules::grant_standby(NodeId node, const Edge& edge, const Trace& step) {
+  NodeState& state = nodes_[node];
   const Grant granted{edge, end_of_lease(call_.now, step.lease), step.covers};
   if (find(state.grants, edge) != nullptr) {
-    Grant* renewed = use(seat, state.grants, edge, "renewed the standby grant of");
+    Grant* renewed = use(node, state.grants, edge, "renewed the standby grant of");
     if (std::exchange(*renewed, granted).covers == step.covers) return;
   } else {
     if (state.ended.contains(edge)) {
-      call_.violated(Violation::kRevived, seat, "stood by for {} again after it had ended",
+      call_.violated(Violation::kRevived, node, "stood by for {} again after it had ended",
                      describe(call_, edge));
     }
     state.grants.push_back(granted);
   }
-  const size_t standby = standing_by(seat, step.covers);
+  const size_t standby = standing_by(node, step.covers);
   const uint64_t room = std::min<uint64_t>(step.detail, call_.truth.max_children);
   if (state.slots.size() + standby > room) {
     call_.violated(
-        Violation::kOverbooked, seat,
+        Violation::kOverbooked, node,
         "stood by for {}, as for {} children of {} in all, beside {} slots in room for {}",
-        describe(call_, edge), standby, call_.name_of(call_.seat_of(step.covers)),
+        describe(call_, edge), standby, call_.name_of(call_.node_of(step.covers)),
         state.slots.size(), room);
   }
 }
 
-void SlotRules::free_standby(Seat seat, const Edge& edge) {
-  SeatState& state = seats_[seat];
+void SlotRules::free_standby(NodeId node, const Edge& edge) {
+  NodeState& state = nodes_[node];
   const Grant* grant = find(state.grants, edge);
   if (grant == nullptr) return;
   state.claimable = edge;
@@ -127,26 +128,26 @@ void SlotRules::free_standby(Seat seat, const Edge& edge) {
   std::erase_if(state.grants, [&](const Grant& other) { return other.edge == edge; });
 }
 
-std::vector<Seat> SlotRules::video_children(Seat seat, Time since) const {
-  std::vector<Seat> children;
-  for (const Slot& slot : seats_[seat].slots) {
-    if (slot.video && slot.fed_at >= since) children.push_back(call_.seat_of(slot.edge.other));
+std::vector<NodeId> SlotRules::video_children(NodeId node, Time since) const {
+  std::vector<NodeId> children;
+  for (const Slot& slot : nodes_[node].slots) {
+    if (slot.video && slot.fed_at >= since) children.push_back(call_.node_of(slot.edge.other));
   }
-  std::erase(children, kNoSeat);
+  std::erase(children, kNoNode);
   return children;
 }
 
-size_t SlotRules::booked_beyond_lan(Seat seat) const {
-  if (call_.members[seat].access.household == 0) return booked(seat);
-  return booked(seat) - std::ranges::count_if(seats_[seat].slots, [&](const Slot& slot) {
-           const Seat child = call_.seat_of(slot.edge.other);
-           return child != kNoSeat && call_.shares_lan(seat, child);
+size_t SlotRules::booked_beyond_lan(NodeId node) const {
+  if (call_.members[node].access.household == 0) return booked(node);
+  return booked(node) - std::ranges::count_if(nodes_[node].slots, [&](const Slot& slot) {
+           const NodeId child = call_.node_of(slot.edge.other);
+           return child != kNoNode && call_.shares_lan(node, child);
          });
 }
 
 // A child that also holds a slot here will never need both.
-size_t SlotRules::standing_by(Seat seat, MemberId covered) const {
-  const SeatState& state = seats_[seat];
+size_t SlotRules::standing_by(NodeId node, MemberId covered) const {
+  const NodeState& state = nodes_[node];
   return std::ranges::count_if(state.grants, [&](const Grant& grant) {
     const auto same_child = [&](const Slot& slot) { return slot.edge.other == grant.edge.other; };
     return grant.covers == covered && call_.now < grant.expires &&
@@ -154,10 +155,10 @@ size_t SlotRules::standing_by(Seat seat, MemberId covered) const {
   });
 }
 
-size_t SlotRules::most_standing_by(Seat seat) const {
+size_t SlotRules::most_standing_by(NodeId node) const {
   size_t most = 0;
-  for (const Grant& grant : seats_[seat].grants) {
-    most = std::max(most, standing_by(seat, grant.covers));
+  for (const Grant& grant : nodes_[node].grants) {
+    most = std::max(most, standing_by(node, grant.covers));
   }
   return most;
 }

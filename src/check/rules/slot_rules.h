@@ -13,20 +13,20 @@ class SlotRules {
  public:
   explicit SlotRules(CallState& call) : call_(call) {}
 
-  void add_seat() { seats_.emplace_back(); }
-  void on_stopped(Seat seat);
-  void on_trace(Seat seat, const Trace& step);
+  void add_node() { nodes_.emplace_back(); }
+  void on_stopped(NodeId node);
+  void on_trace(NodeId node, const Trace& step);
 
-  bool holds_slot(Seat seat, Seat child) const {
-    return std::ranges::any_of(seats_[seat].slots, [&](const Slot& slot) {
+  bool holds_slot(NodeId node, NodeId child) const {
+    return std::ranges::any_of(nodes_[node].slots, [&](const Slot& slot) {
       return slot.edge.other == call_.members[child].id;
     });
   }
   // The children that it has fed since then, and has not told to do without video.
-  std::vector<Seat> video_children(Seat seat, Time since) const;
+  std::vector<NodeId> video_children(NodeId node, Time since) const;
   // Its slots, and the standby grants that cover any one parent.
-  size_t booked(Seat seat) const { return seats_[seat].slots.size() + most_standing_by(seat); }
-  size_t booked_beyond_lan(Seat seat) const;
+  size_t booked(NodeId node) const { return nodes_[node].slots.size() + most_standing_by(node); }
+  size_t booked_beyond_lan(NodeId node) const;
 
  private:
   struct Slot {
@@ -40,7 +40,7 @@ class SlotRules {
     Time expires;
     MemberId covers;
   };
-  struct SeatState {
+  struct NodeState {
     std::vector<Slot> slots;
     std::vector<Grant> grants;
     std::set<Edge> ended;  // in any run
@@ -48,16 +48,16 @@ class SlotRules {
     Time claimable_until = kLongAgo;
   };
 
-  void grant_slot(Seat seat, const Edge& edge, const Trace& step);
-  void grant_standby(Seat seat, const Edge& edge, const Trace& step);
-  void free_standby(Seat seat, const Edge& edge);
+  void grant_slot(NodeId node, const Edge& edge, const Trace& step);
+  void grant_standby(NodeId node, const Edge& edge, const Trace& step);
+  void free_standby(NodeId node, const Edge& edge);
   template <class Held>
-  Held* use(Seat seat, std::vector<Held>& held, const Edge& edge, std::string_view deed);
-  size_t standing_by(Seat seat, MemberId covered) const;
-  size_t most_standing_by(Seat seat) const;
+  Held* use(NodeId node, std::vector<Held>& held, const Edge& edge, std::string_view deed);
+  size_t standing_by(NodeId node, MemberId covered) const;
+  size_t most_standing_by(NodeId node) const;
 
   CallState& call_;
-  std::vector<SeatState> seats_;
+  std::vector<NodeState> nodes_;
 };
 
 }  // namespace lanternhall::check

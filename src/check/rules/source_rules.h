@@ -15,24 +15,24 @@ class SourceRules {
  public:
   explicit SourceRules(CallState& call) : call_(call) {}
 
-  void add_seat() { seats_.emplace_back(); }
-  void on_link(Seat seat, const LinkEnd& end);
-  // kNoSeat until the link has carried something.
-  Seat receiver_of(LinkId link) const { return ends_of(link).receiver; }
+  void add_node() { nodes_.emplace_back(); }
+  void on_link(NodeId node, const LinkEnd& end);
+  // kNoNode until the link has carried something.
+  NodeId receiver_of(LinkId link) const { return ends_of(link).receiver; }
   // Call before the step changes the peer's parent or role, and before its run ends.
-  void on_trace(Seat seat, const Trace& step);
-  void end_tenure(Seat seat);
-  void on_opened(Seat seat, const Opened& opened);
+  void on_trace(NodeId node, const Trace& step);
+  void end_tenure(NodeId node);
+  void on_opened(NodeId node, const Opened& opened);
   // Whether what the peer is sealing is an upload. Anything that it has not called one is a feed.
-  bool is_uploading(Seat seat, Seat receiver) const;
-  void on_sealed(Seat seat, Seat receiver, const Sighting& packet);
-  void on_used(Seat seat, const Sighting& packet, LinkId during, bool forwarded);
+  bool is_uploading(NodeId node, NodeId receiver) const;
+  void on_sealed(NodeId node, NodeId receiver, const Sighting& packet);
+  void on_used(NodeId node, const Sighting& packet, LinkId during, bool forwarded);
   void tick();
 
  private:
   struct Ends {
-    Seat sender = kNoSeat;
-    Seat receiver = kNoSeat;
+    NodeId sender = kNoNode;
+    NodeId receiver = kNoNode;
   };
   // What one peer has had from one other.
   struct Source {
@@ -44,14 +44,14 @@ class SourceRules {
     MemberId to = kNobody;
     Time at = kLongAgo;
   };
-  struct SeatState {
+  struct NodeState {
     Upload upload;
     std::vector<Source> sources;
     Time root_until = kLongAgo;  // unless it is a root now
   };
   struct Arrival {
-    Seat seat;
-    Seat from;
+    NodeId node;
+    NodeId from;
     Time at;
     bool descending;  // its sender had it from above, and carried no upload of it
   };
@@ -59,7 +59,7 @@ class SourceRules {
     Arrival arrival;
     uint32_t check;
   };
-  // Where one packet has been, with a bit for each of 64 seats.
+  // Where one packet has been, with a bit for each of 64 nodes.
   struct Passage {
     Time captured;
     uint64_t traced = 0;
@@ -68,17 +68,17 @@ class SourceRules {
   };
   enum class Origin : uint8_t { kParent, kBelow, kStranger };
 
-  static uint64_t bit_of(Seat seat) { return uint64_t{1} << seat % 64; }
+  static uint64_t bit_of(NodeId node) { return uint64_t{1} << node % 64; }
   Ends ends_of(LinkId link) const;
-  Passage& passage(Seat seat, const Sighting& packet);
-  Source& source(Seat seat, Seat from) { return grown(seats_[seat].sources, from); }
-  bool is_descending(Seat from, const Sighting& packet);
+  Passage& passage(NodeId node, const Sighting& packet);
+  Source& source(NodeId node, NodeId from) { return grown(nodes_[node].sources, from); }
+  bool is_descending(NodeId from, const Sighting& packet);
   Origin origin_of(const Arrival& arrival, const Sighting& packet);
-  Origin origin_of_cut(Seat seat, const Sighting& packet);
-  Origin origin_of_rebuilt(Seat seat, const Sighting& packet);
+  Origin origin_of_cut(NodeId node, const Sighting& packet);
+  Origin origin_of_rebuilt(NodeId node, const Sighting& packet);
 
   CallState& call_;
-  std::vector<SeatState> seats_;
+  std::vector<NodeState> nodes_;
   absl::flat_hash_map<LinkId, Ends> links_;
   absl::flat_hash_map<uint64_t, Passage> passages_;
   std::vector<CutHead> cut_heads_;

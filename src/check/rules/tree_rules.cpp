@@ -10,29 +10,29 @@ constexpr Duration kFlapWindow = 10s;
 
 }  // namespace
 
-void TreeRules::on_stopped(Seat seat) {
-  seats_[seat].run = {};
-  call_.members[seat].parent = kNoSeat;
+void TreeRules::on_stopped(NodeId node) {
+  nodes_[node].run = {};
+  call_.members[node].parent = kNoNode;
 }
 
-bool TreeRules::on_trace(Seat seat, const Trace& step) {
+bool TreeRules::on_trace(NodeId node, const Trace& step) {
   const Edge edge{step.other, step.generation};
-  RunState& run = seats_[seat].run;
+  RunState& run = nodes_[node].run;
   switch (step.kind) {
     case TraceKind::kAdmitted:
-      admit(seat, edge, step.epoch);
+      admit(node, edge, step.epoch);
       break;
     case TraceKind::kAttemptBegan:
-      begin_attempt(seat, edge, step.lease);
+      begin_attempt(node, edge, step.lease);
       break;
     case TraceKind::kAttemptProbing:
-      require_open(seat, edge, "probed");
+      require_open(node, edge, "probed");
       break;
     case TraceKind::kAttemptCommitting:
-      require_open(seat, edge, "committed to");
+      require_open(node, edge, "committed to");
       break;
     case TraceKind::kAttemptRenewed:
-      if (require_open(seat, edge, "renewed its lease with")) {
+      if (require_open(node, edge, "renewed its lease with")) {
         run.attempts[edge] = end_of_lease(call_.now, step.lease);
       }
       break;
@@ -40,13 +40,13 @@ bool TreeRules::on_trace(Seat seat, const Trace& step) {
       run.attempts.erase(edge);
       break;
     case TraceKind::kSwapped:
-      return swap(seat, edge, step.detail == 1);
+      return swap(node, edge, step.detail == 1);
     case TraceKind::kParentDropped:
-      drop_parent(seat);
+      drop_parent(node);
       break;
     case TraceKind::kRootBegan:
-      run.last_parent = seat;
-      call_.members[seat].joined = true;
+      run.last_parent = node;
+      call_.members[node].joined = true;
       break;
     default:
       break;
@@ -54,55 +54,55 @@ bool TreeRules::on_trace(Seat seat, const Trace& step) {
   return false;
 }
 
-void TreeRules::begin_attempt(Seat seat, const Edge& edge, Duration lease) {
-  SeatState& state = seats_[seat];
+void TreeRules::begin_attempt(NodeId node, const Edge& edge, Duration lease) {
+  NodeState& state = nodes_[node];
   if (edge.generation <= state.newest_begun) {
-    call_.violated(Violation::kRevived, seat, "began an attempt with {} after using {}",
+    call_.violated(Violation::kRevived, node, "began an attempt with {} after using {}",
                    describe(call_, edge), text_of(state.newest_begun));
   }
   state.newest_begun = std::max(state.newest_begun, edge.generation);
   state.run.attempts[edge] = end_of_lease(call_.now, lease);
 }
 
-bool TreeRules::require_open(Seat seat, const Edge& edge, std::string_view deed) {
-  const SeatState& state = seats_[seat];
+bool TreeRules::require_open(NodeId node, const Edge& edge, std::string_view deed) {
+  const NodeState& state = nodes_[node];
   if (!state.run.attempts.contains(edge)) {
-    call_.violated(Violation::kRevived, seat, "{} {}, which is not an open attempt", deed,
+    call_.violated(Violation::kRevived, node, "{} {}, which is not an open attempt", deed,
                    describe(call_, edge));
     return false;
   }
   if (edge.generation <= state.newest_swapped) {
-    call_.violated(Violation::kRevived, seat, "{} {}, which {} had superseded", deed,
+    call_.violated(Violation::kRevived, node, "{} {}, which {} had superseded", deed,
                    describe(call_, edge), text_of(state.newest_swapped));
     return false;
   }
   return true;
 }
 
-bool TreeRules::swap(Seat seat, const Edge& edge, bool rollback) {
-  SeatState& state = seats_[seat];
+bool TreeRules::swap(NodeId node, const Edge& edge, bool rollback) {
+  NodeState& state = nodes_[node];
   // Only its own machine sees a peer's renewals.
-  if (require_open(seat, edge, "swapped to") && call_.members[seat].local &&
+  if (require_open(node, edge, "swapped to") && call_.members[node].local &&
       call_.now > state.run.attempts[edge]) {
-    call_.violated(Violation::kRevived, seat, "swapped to {}, {:.0f} ms after its lease",
+    call_.violated(Violation::kRevived, node, "swapped to {}, {:.0f} ms after its lease",
                    describe(call_, edge), to_ms(call_.now - state.run.attempts[edge]));
   }
-  drop_parent(seat);
+  drop_parent(node);
   state.run.attempts.erase(edge);
   state.newest_swapped = std::max(state.newest_swapped, edge.generation);
   state.run.active = edge;
 
-  Member& member = call_.members[seat];
+  Member& member = call_.members[node];
   member.joined = true;
-  member.parent = call_.seat_of(edge.other);
-  if (member.parent != kNoSeat) member.parent_run = call_.members[member.parent].run;
-  if (call_.descends_from(seat, seat)) {
-    call_.violated(Violation::kLoop, seat, "swapped to its own descendant {}",
+  member.parent = call_.node_of(edge.other);
+  if (member.parent != kNoNode) member.parent_run = call_.members[member.parent].run;
+  if (call_.descends_from(node, node)) {
+    call_.violated(Violation::kLoop, node, "swapped to its own descendant {}",
                    describe(call_, edge));
   }
 
-  const Seat previous = std::exchange(state.run.last_parent, member.parent);
-  if (previous == kNoSeat || !member.local) return false;
+  const NodeId previous = std::exchange(state.run.last_parent, member.parent);
+  if (previous == kNoNode || !member.local) return false;
   ++call_.results.handoffs;
   if (previous == member.parent) return false;
   if (call_.measuring()) {
@@ -115,30 +115,30 @@ bool TreeRules::swap(Seat seat, const Edge& edge, bool rollback) {
   return true;
 }
 
-void TreeRules::drop_parent(Seat seat) {
-  const Seat parent = std::exchange(call_.members[seat].parent, kNoSeat);
-  if (parent != kNoSeat) seats_[seat].run.left_at[parent] = call_.now;
-  seats_[seat].run.active = {};
+void TreeRules::drop_parent(NodeId node) {
+  const NodeId parent = std::exchange(call_.members[node].parent, kNoNode);
+  if (parent != kNoNode) nodes_[node].run.left_at[parent] = call_.now;
+  nodes_[node].run.active = {};
 }
 
-void TreeRules::admit(Seat seat, const Edge& edge, const Epoch& epoch) {
-  RunState& run = seats_[seat].run;
-  call_.members[seat].admitted_at = call_.now;
+void TreeRules::admit(NodeId node, const Edge& edge, const Epoch& epoch) {
+  RunState& run = nodes_[node].run;
+  call_.members[node].admitted_at = call_.now;
   if (edge.other != run.active.other) [[unlikely]] {
-    call_.violated(Violation::kTwoParents, seat, "admitted from {} while its parent was {}",
+    call_.violated(Violation::kTwoParents, node, "admitted from {} while its parent was {}",
                    describe(call_, edge), describe(call_, run.active));
   }
   if (edge.generation != run.active.generation) [[unlikely]] {
     if (!run.attempts.contains(edge)) {
-      call_.violated(Violation::kRevived, seat, "admitted from {}, a dead generation",
+      call_.violated(Violation::kRevived, node, "admitted from {}, a dead generation",
                      describe(call_, edge));
     } else if (edge.other == run.active.other) {
-      call_.violated(Violation::kTwoParents, seat, "admitted from {} before swapping to it",
+      call_.violated(Violation::kTwoParents, node, "admitted from {} before swapping to it",
                      describe(call_, edge));
     }
   }
   if (edge.generation < run.newest_admitted || epoch < run.newest_epoch) [[unlikely]] {
-    call_.violated(Violation::kStaleForward, seat,
+    call_.violated(Violation::kStaleForward, node,
                    "admitted from {} in epoch {}, after generation {} and epoch {}",
                    describe(call_, edge), text_of(epoch), text_of(run.newest_admitted),
                    text_of(run.newest_epoch));

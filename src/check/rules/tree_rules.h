@@ -13,34 +13,34 @@ class TreeRules {
  public:
   explicit TreeRules(CallState& call) : call_(call) {}
 
-  void add_seat() { seats_.emplace_back(); }
-  void on_stopped(Seat seat);
+  void add_node() { nodes_.emplace_back(); }
+  void on_stopped(NodeId node);
   // Returns whether the step changed a peer's parent. Its first in a run is no change.
-  bool on_trace(Seat seat, const Trace& step);
+  bool on_trace(NodeId node, const Trace& step);
 
  private:
   struct RunState {
     Edge active;
     Generation newest_admitted;
     Epoch newest_epoch;
-    Seat last_parent = kNoSeat;     // itself, after being the root
+    NodeId last_parent = kNoNode;   // itself, after being the root
     std::map<Edge, Time> attempts;  // with the end of each one's lease
-    std::map<Seat, Time> left_at;
+    std::map<NodeId, Time> left_at;
   };
-  struct SeatState {
+  struct NodeState {
     RunState run;
     Generation newest_begun;
     Generation newest_swapped;
   };
 
-  void begin_attempt(Seat seat, const Edge& edge, Duration lease);
-  bool require_open(Seat seat, const Edge& edge, std::string_view deed);
-  bool swap(Seat seat, const Edge& edge, bool rollback);
-  void drop_parent(Seat seat);
-  void admit(Seat seat, const Edge& edge, const Epoch& epoch);
+  void begin_attempt(NodeId node, const Edge& edge, Duration lease);
+  bool require_open(NodeId node, const Edge& edge, std::string_view deed);
+  bool swap(NodeId node, const Edge& edge, bool rollback);
+  void drop_parent(NodeId node);
+  void admit(NodeId node, const Edge& edge, const Epoch& epoch);
 
   CallState& call_;
-  std::vector<SeatState> seats_;
+  std::vector<NodeState> nodes_;
 };
 
 }  // namespace lanternhall::check

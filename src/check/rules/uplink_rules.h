@@ -15,18 +15,18 @@ class UplinkRules {
  public:
   UplinkRules(CallState& call, const SlotRules& slots) : call_(call), slots_(slots) {}
 
-  void add_seat() { seats_.emplace_back(); }
-  void on_forwarded(Seat seat, Seat child, const Sighting& packet);
+  void add_node() { nodes_.emplace_back(); }
+  void on_forwarded(NodeId node, NodeId child, const Sighting& packet);
   // Another's upload, or a datagram between two others.
-  void on_relayed(Seat seat, Seat receiver, const Sighting& packet);
-  double relayed_kbps(Seat seat) const;
-  // All that the seat's uplink has been given so far, by anyone. A driver may not know it.
-  void on_offered(Seat seat, uint64_t total_bytes, uint64_t held_up);
+  void on_relayed(NodeId node, NodeId receiver, const Sighting& packet);
+  double relayed_kbps(NodeId node) const;
+  // All that the node's uplink has been given so far, by anyone. A driver may not know it.
+  void on_offered(NodeId node, uint64_t total_bytes, uint64_t held_up);
   void tick();
 
  private:
   struct Picture {
-    Seat child;
+    NodeId child;
     uint8_t floor;
     Time sent_at;
   };
@@ -39,7 +39,7 @@ class UplinkRules {
     uint64_t total_bytes;
     bool showed;  // a datagram has been held up since the fall
   };
-  struct SeatState {
+  struct NodeState {
     uint32_t up_kbps = 0;
     uint64_t held_up = 0;
     // Of the last second, from when the uplink falls until that has shown.
@@ -51,13 +51,13 @@ class UplinkRules {
     bool counted = false;
   };
 
-  bool has_anyone_to_watch(Seat child) const;
-  double own_kbps(Seat seat, Time sent_since) const;
-  double shared_kbps(Seat seat, Time sent_since) const;
+  bool has_anyone_to_watch(NodeId child) const;
+  double own_kbps(NodeId node, Time sent_since) const;
+  double shared_kbps(NodeId node, Time sent_since) const;
 
   CallState& call_;
   const SlotRules& slots_;
-  std::vector<SeatState> seats_;
+  std::vector<NodeState> nodes_;
   Time weighed_at_;
 };
 

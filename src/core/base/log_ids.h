@@ -11,19 +11,18 @@ using Position = uint64_t;
 // A call that is reopened goes on under a new history. The first is 0, and a later one is greater.
 using HistoryId = uint64_t;
 
-// One run of one member. A seat in the council belongs to a run and not to the member, because a
-// later run may have lost what that one stored.
-struct Seat {
+// Names one run of one member.
+struct RunId {
   MemberId member = kNobody;
   BootId boot{};
 
-  friend auto operator<=>(const Seat&, const Seat&) = default;
+  friend auto operator<=>(const RunId&, const RunId&) = default;
   static void fields(auto& self, auto& codec) { codec(self.member, self.boot); }
 };
 
 // Names one request for a change of host.
 struct TransferTicket {
-  Seat asker;
+  RunId asker;
   uint64_t number = 0;
 
   friend bool operator==(const TransferTicket&, const TransferTicket&) = default;

@@ -11,6 +11,8 @@ namespace lanternhall {
 struct Place {
   MemberId parent = kNobody;
   std::vector<MemberId> children;
+  uint32_t vacancies = 0;  // for more children, with video
+  uint32_t depth = 0;      // in hops from the root
   // Would feed this peer if its parent died. The path to it is direct.
   MemberId standby = kNobody;
 

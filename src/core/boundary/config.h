@@ -47,8 +47,10 @@ struct PeerConfig {
   std::string token;          // that the servers' operator may ask of whoever creates a call
   bool is_set_aside = false;  // its log is one that the call went on without
   bool is_tab = false;        // a browser tab may vanish with its storage, so it holds no seat
-  bool relay_only = false;    // as in Member
-  bool is_service = false;    // see Member
+  // It reaches the servers by WebSockets, and tells of those that broke: see handle_reconnection().
+  bool has_streams_to_servers = false;
+  bool relay_only = false;  // as in Member
+  bool is_service = false;  // see Member
   // The invite names none of `rendezvous`, which may be other servers than the call's.
   bool guesses_servers = false;
   std::string name;

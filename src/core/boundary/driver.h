@@ -52,7 +52,7 @@ class Driver {
   // InviteReplaced says. This may be called more than once.
   virtual void confirm_entry() {}
   // Trouble that the user should hear of, though the call goes on.
-  virtual void warn(std::string_view /*text*/) {}
+  virtual void warn(const Reason& /*what*/) {}
   virtual void trace(const Trace& /*step*/) {}
 };
 

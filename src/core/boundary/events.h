@@ -8,6 +8,7 @@
 #include "core/base/ids.h"
 #include "core/boundary/gallery.h"
 #include "core/boundary/meeting.h"
+#include "core/boundary/reason.h"
 #include "core/boundary/requests.h"
 
 namespace lanternhall {
@@ -27,6 +28,7 @@ struct StateChanged {
   std::string why;               // set with kDisconnected
   bool needs_reopening = false;  // the cause is one that only `reopen` or the operator can mend
   std::vector<std::string> reopening_waits_for;  // absent members, once this peer has asked for it
+  Cause cause = Cause::kOther;
 };
 
 struct HostChanged {
@@ -226,16 +228,17 @@ struct Refused {
   RequestId request = 0;
   std::string why;
   bool may_have_applied = false;  // or may yet: it was sent, and this peer cannot learn its fate
+  Cause cause = Cause::kOther;
 };
 
-// The reason why the fate of a microphone mute is unknown, although the log has refused it.
-inline constexpr std::string_view kMayHaveBeenObeyed =
-    "it was not stored, but may have switched microphones off while it waited";
+inline Refused refusal_of(RequestId request, Reason why, bool may_have_applied = false) {
+  return {request, std::move(why.text), may_have_applied, why.cause};
+}
 
 // The call will not take this peer, which has stopped: its name is taken, say, or the call is full.
 struct JoinRefused {
   std::string why;
-  bool has_forked = false;  // so the next run must start without the stored log
+  Cause cause = Cause::kOther;  // after kForked, the next run must start without the stored log
 };
 
 struct InviteReplaced {

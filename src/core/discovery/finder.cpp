@@ -5,6 +5,8 @@
 #include "core/link/address_scope.h"
 
 namespace lanternhall::discovery {
+using link::Standing;
+
 namespace {
 
 static_assert(link::Identity::kMaxNoteBytes <= rendezvous::kMaxNoteBytes);
@@ -20,14 +22,10 @@ constexpr Duration kHeadStart = 25ms;
 constexpr size_t kAnchorsAndUnderstudies = 2 * rendezvous::kAnchorsPerCall;
 // A withdrawal is sent twice, since its sender does not stay for an answer.
 constexpr int kCopiesOfAWithdrawal = 2;
-// A newcomer that is fed later than this cannot tell whether others are still coming.
-constexpr Duration kCrowdLasts = 8s;
-// Time for one request to each server.
-constexpr Duration kTurnAtDoor = 300ms;
-// A page that queues asks a server again after the first of these, and calls anyone after the
-// second.
-constexpr Duration kTimeToConnect = 1s;
-constexpr Duration kQueuesFor = 4s;
+// A page that has been told of a newcomer has sent its ticket by the first of these, and nine of
+// ten are connected by the second.
+constexpr Duration kTimeToAnswer = 650ms;
+constexpr Duration kTimeToConnect = 1600ms;
 constexpr size_t kCrowd = 8;  // of newcomers between two reviews
 
 // The host is the member that a newcomer needs, and the one whose death is noticed at once. Anyone
@@ -69,20 +67,6 @@ bool is_busy_page(const Contact& self, const Place& place, const link::Directory
   return self.profile.page && std::ranges::count_if(directory.links(), is_open) >= most;
 }
 
-// Making a connection takes a page's processor and uplink, and a root needs those for everyone.
-bool has_its_hands_full(const Contact& self, const Place& place, const link::Directory& directory) {
-  constexpr uint32_t kKbpsForADial = 150;
-  constexpr uint32_t kFewestDials = 3;
-  const uint32_t most_dials = self.profile.last_resort ? 8 : 16;
-  const uint32_t kbps = self.profile.uplink_kbps != 0 ? self.profile.uplink_kbps : kNoLimit;
-  const auto is_dialled = [](const auto& link) {
-    return link->demand.sought && link->stage == link::Stage::kStranger;
-  };
-  return self.profile.page && place.is_root &&
-         std::cmp_greater_equal(std::ranges::count_if(directory.links(), is_dialled),
-                                std::clamp(kbps / kKbpsForADial, kFewestDials, most_dials));
-}
-
 }  // namespace
 
 // A member on the server's machine or behind its router has the server's public address. Its port
@@ -111,6 +95,13 @@ Finder::Finder(Context& context, link::Identity& identity, link::Directory& dire
   client_.set_role(role_);
 }
 
+// Each further request of a newcomer's would set other members calling.
+Time Finder::deadline() const {
+  const bool is_answered = paths_.dials().last_ticket_at() > called_pages_at_;
+  const Time rested = called_pages_at_ + (is_answered ? kTimeToConnect : kTimeToAnswer);
+  return std::max(client_.deadline(), role_.seeking ? rested : kLongAgo);
+}
+
 void Finder::on_timer() {
   if (std::exchange(held_log_, context_.holds_log) != context_.holds_log)
     client_.on_identity_changed();
@@ -122,7 +113,7 @@ void Finder::on_timer() {
       send_withdrawals(client_.moves_told(*server));
     std::array<uint8_t, link::Identity::kMaxNoteBytes> storage;
     Writer note(storage);
-    identity_.write_note(note);
+    identity_.write_note(note, standing());
     if (only_looks_) outgoing->request.warrant = rendezvous::Warrant{};
     const Bytes sealed_identity =
         outgoing->needs_identity && !only_looks_
@@ -255,48 +246,66 @@ void Finder::review_role(bool alone, bool settled) {
   role_.anchor = is_anchor_;
   if (!alone && directory_.is_sparse() && !knows_most(directory_)) {
     role_.anchor = false;
-  } else if (!alone && (settled || only_door)) {
+  } else if (!alone && (settled || only_door) && !directory_.is_crowded()) {
     role_.rank = anchor_place();
     role_.anchor = role_.rank < rendezvous::kAnchorsPerCall;
     check_on_open_anchors();
   }
-  role_.anchor &= !is_queueing();
   // Parts of a call that have lost each other's addresses have a root each, and meet through those.
   role_.anchor |= !alone && context_.place.is_root;
   // A host that is alone must still be found.
   role_.anchor |= host_ == identity_.contact().id;
   is_anchor_ = role_.anchor;
-  if (!is_anchor_ && !alone && takes_turn_at_door()) {
+  if (!alone && usher_.begins_turn(host_ == identity_.contact().id)) {
+    client_.on_identity_changed();
+    client_.hurry();
+  }
+  if (!is_anchor_ && usher_.has_turn()) {
     role_.anchor = true;
     role_.rank = std::max(role_.rank, rendezvous::kAnchorsPerCall - 1);
   }
   client_.set_role(role_);
 }
 
-// Three tabs cannot let a crowd in, and have no slots for it. So a newcomer that had to queue lists
-// itself as an anchor once it is fed, until the next one pushes it off the list. Its own slots are
-// all free, so the next newcomers need no second connection.
-bool Finder::takes_turn_at_door() {
-  const Time now = context_.now;
-  const Profile& own = identity_.details().profile;
-  const auto is_as_frail = [&](const auto& link) {
-    return link->listed_at != kLongAgo && frailty_of(link->profile()) >= frailty_of(own);
-  };
-  if (turn_began_ == kNever && queued_since_ != kNever && now - queued_since_ < kCrowdLasts &&
-      own.page && own.max_children > 0 && directory_.is_sparse() &&
-      context_.place.source != kNobody && std::ranges::any_of(directory_.links(), is_as_frail)) {
-    turn_began_ = now;
+Standing Finder::standing() const {
+  if (!role_.seeking && (usher_.has_turn() || (role_.anchor && !is_anchor_)))
+    return {Standing::kUsher};
+  // In a crowd, the log may come before a slot does.
+  const bool is_new =
+      !context_.holds_log || (directory_.is_crowded() && !directory_.contacts().empty());
+  if (context_.place.epoch == Epoch{} && is_new && !context_.config.creates_call) {
+    const auto ticks = (context_.now - started_) / Standing::kTick;
+    return {Standing::kNewcomer,
+            static_cast<uint8_t>(std::min<int64_t>(ticks, Standing::kMostTicks))};
   }
-  return turn_began_ != kNever && now - turn_began_ < kTurnAtDoor;
+  return {};
 }
 
-// In a crowd, each answer of a server names other members, and most are newcomers too. A page pays
-// for each connection, so once it has called as many as a small call has, it waits for those, and
-// then calls only anchors.
-bool Finder::is_queueing() const {
-  return identity_.details().profile.page && context_.place.epoch == Epoch{} &&
-         directory_.links().size() > link::Directory::kLargestMeshOfAPage &&
-         queued_since_ != kNever && context_.now - queued_since_ < kQueuesFor;
+// A page pays for each connection. An usher is there only for those who need one. A newcomer is of
+// use to another only while the call has too few members to give each a slot, or if both are shut
+// out and must find a host of their own.
+bool Finder::has_use_for(const link::Identity::Note& note, bool it_is_looking) const {
+  const Standing own = standing();
+  const bool is_stranded =
+      role_.seeking && (identity_.details().profile.nat == Nat::kSymmetric ||
+                        context_.now - client_.seeking_since() >= Usher::kStrandedAfter);
+  const bool it_is_stranded = note.standing.waited() >= Usher::kStrandedAfter;
+  // Ushers may have pushed everyone else off the list, and the parts of a split call must meet.
+  if (note.standing.kind == Standing::kUsher && !role_.seeking)
+    return own.kind == Standing::kMember && !directory_.is_crowded();
+  if (note.standing.kind == Standing::kUsher)
+    return !it_is_looking || is_stranded || !directory_.is_crowded();
+  if (own.kind == Standing::kUsher)
+    return it_is_looking || it_is_stranded || usher_.looks_for_stranded();
+  const bool is_dear = note.card.details.profile.page || identity_.details().profile.page;
+  if (!is_dear || note.standing.kind != Standing::kNewcomer || own.kind != Standing::kNewcomer)
+    return true;
+  return !directory_.is_crowded() && (may_be_small_call() || (is_stranded && it_is_stranded));
+}
+
+// In a small call all connect to each other anyway, so newcomers may as well begin.
+bool Finder::may_be_small_call() const {
+  return is_call_young_ && directory_.links().size() < link::Directory::kLargestMeshOfAPage;
 }
 
 void Finder::on_server_moved(size_t server) {
@@ -337,23 +346,31 @@ std::optional<link::Sighting> Finder::on_reply(ByteView datagram) {
   note_who_is_inside();
   if (role_.seeking) knocker_.knock_if_due();
   follow_door();
-  const auto is_in_room = [](const rendezvous::Entry& entry) { return is_known(entry.address); };
-  if (context_.place.epoch == Epoch{} &&
-      std::cmp_greater(std::ranges::count_if(entries, is_in_room), rendezvous::kAnchorsPerCall)) {
-    queued_since_ = std::min(queued_since_, context_.now);
-    directory_.note_crowd();
-  }
-  if (is_queueing() && reply->proven) asks_again_at_ = context_.now + kTimeToConnect;
+  const bool is_newcomer = standing().kind == Standing::kNewcomer;
+  size_t insiders = 0;
+  bool names_page = false;
   // Anchors come first.
-  const size_t most = is_queueing() ? rendezvous::kAnchorsPerCall : entries.size();
-  for (const auto& entry : entries.first(std::min(most, entries.size()))) {
+  for (const auto& entry : entries) {
     if (!is_known(entry.address) || only_looks_) continue;
     // Then this server is asked in that family too.
     const bool other_family = is_ipv4(entry.address) != is_ipv4(at);
     if (other_family && client_.is_spare(*server)) continue;
-    const Address address = as_seen_from_here(entry.address, at, reply->seen_at);
-    meet(identity_.read_note(entry.note), {address, false, opened_in});
+    const std::optional<link::Identity::Note> note = identity_.read_note(entry.note);
+    if (!note) continue;
+    if (note->standing.kind != Standing::kNewcomer) {
+      const Profile& profile = note->card.details.profile;
+      names_page |= profile.page && can_meet(profile, identity_.details().profile);
+      is_call_young_ = ++insiders < rendezvous::kAnchorsPerCall;
+    }
+    if (note->standing.kind == Standing::kUsher && is_newcomer) {
+      // The list changes so fast that only those on a proven reply have been told of this peer.
+      if (!reply->proven) continue;
+      directory_.on_crowd_told(link::Crowd::kArriving);
+    }
+    meet(note, {as_seen_from_here(entry.address, at, reply->seen_at), false, opened_in});
   }
+  if (is_newcomer && reply->proven && names_page && !may_be_small_call())
+    called_pages_at_ = context_.now;
   return link::Sighting{at, reply->seen_at, std::exchange(seen_at_[*server], reply->seen_at)};
 }
 
@@ -363,7 +380,7 @@ void Finder::on_introduction(ByteView datagram) {
     ++context_.counters.malformed_dropped;
   } else if (const auto server = client_.server_of(introduction->token); !server) {
     ++context_.counters.foreign_dropped;
-  } else if (!only_looks_ && !is_queueing()) {
+  } else if (!only_looks_) {
     const Address address = as_seen_from_here(
         introduction->entry.address, context_.config.rendezvous[*server], seen_at_[*server]);
     meet(identity_.read_note(introduction->entry.note), {address, true});
@@ -415,10 +432,11 @@ void Finder::note_version(uint8_t version, const PublicKey& key) {
   found_older_ = version < kWireVersion;
   if (!news) return;
   context_.driver.warn(
-      found_older_
-          ? "someone with this invite runs an older version of Lanternhall, and must upgrade to "
-            "take part"
-          : "someone with this invite runs a newer version of Lanternhall: upgrade to meet them");
+      {Cause::kOtherVersion,
+       found_older_
+           ? "someone with this invite runs an older version of Lanternhall, and must upgrade to "
+             "take part"
+           : "someone with this invite runs a newer version of Lanternhall: upgrade to meet them"});
 }
 
 void Finder::meet(const std::optional<link::Identity::Note>& note, const Meeting& meeting) {
@@ -434,9 +452,11 @@ void Finder::meet(const std::optional<link::Identity::Note>& note, const Meeting
     found_own_identity_at_ = context_.now;
     if (!it_is_looking) return;
   }
+  if (!has_use_for(*note, it_is_looking)) return;
   // A busy page ignores a newcomer, which goes on asking and is introduced again.
-  if (it_is_looking && (is_busy_page(self, context_.place, directory_) ||
-                        has_its_hands_full(self, context_.place, directory_)))
+  if (it_is_looking && is_busy_page(self, context_.place, directory_)) return;
+  if (note->standing.kind == Standing::kNewcomer && standing().kind != Standing::kNewcomer &&
+      !usher_.takes(*note))
     return;
   link::Link* link = directory_.enter(card);
   if (link == nullptr) return;
@@ -449,6 +469,7 @@ void Finder::meet(const std::optional<link::Identity::Note>& note, const Meeting
   if (link->stage == link::Stage::kDisplaced && !it_is_looking && !role_.seeking) return;
   found_member_at_ = link->listed_at = context_.now;
   directory_.update(*link, card.details);
+  if (it_is_looking) usher_.on_caller(*link);
   obstacles_.on_listed(link->id, link->card.details, address);
   const bool may_have_moved = context_.place.is_root && address != link->route.address;
   if (!directory_.in_touch(*link) || it_is_looking || role_.seeking || may_have_moved) {
@@ -500,18 +521,21 @@ Time Finder::door_seemed_empty_at() const {
   return nobody_inside_since_ != kNever ? client_.heard_at() : kLongAgo;
 }
 
-std::string_view Finder::why_alone(bool had_company, std::string_view carriers_trouble) const {
+Reason Finder::why_alone(bool had_company, const Reason& carriers_trouble) const {
   if (!client_.any_server_answers()) {
     if (client_.any_server_is_full()) {
-      return "the rendezvous is full, so the call cannot be found until it has room: its operator "
-             "can raise --max-calls";
+      return {Cause::kServerFull,
+              "the rendezvous is full, so the call cannot be found until it has room: its operator "
+              "can raise --max-calls"};
     }
     return obstacles_.to_rendezvous();
   }
   if (context_.now - found_other_version_at_ <= kFindingHoldsFor) {
-    return found_older_ ? "the call's members run an older version of Lanternhall: they must "
-                          "upgrade before this peer can join"
-                        : "the call's members run a newer version of Lanternhall: upgrade to join";
+    return {Cause::kOtherVersion,
+            found_older_
+                ? "the call's members run an older version of Lanternhall: they must "
+                  "upgrade before this peer can join"
+                : "the call's members run a newer version of Lanternhall: upgrade to join"};
   }
   if (directory_.guests().reception == Reception::kWaiting && door_heard_at() < client_.heard_at())
     return "nobody in the meeting answers, so this peer cannot tell whether it has been let in";

@@ -3,6 +3,7 @@
 #include "core/discovery/knocker.h"
 #include "core/discovery/letters.h"
 #include "core/discovery/obstacles.h"
+#include "core/discovery/usher.h"
 #include "core/link/paths.h"
 #include "core/rendezvous/client.h"
 
@@ -20,15 +21,14 @@ class Finder {
          link::Sender& sender, link::Paths& paths, Letters& letters);
 
   void on_timer();
-  Time deadline() const {
-    return std::max(client_.deadline(), role_.seeking ? asks_again_at_ : kLongAgo);
-  }
+  Time deadline() const;
 
   // `alone` says that no member is heard. `settled` says that this peer has been in the call for
   // long enough to know who else is in it.
   void review_role(bool alone, bool settled);
   void set_host(MemberId host) { host_ = host; }
   MemberId host() const { return host_; }
+  Usher& usher() { return usher_; }
   bool is_anchor() const { return is_anchor_; }
   // This peer is one of the first two anchors, or hears nobody who could be one.
   bool speaks_for_the_call() const { return role_.seeking || (role_.anchor && role_.rank < 2); }
@@ -60,7 +60,7 @@ class Finder {
   void seek_members();
   // `had_company` says that this peer has reached members from its present address, so that no NAT
   // is to blame.
-  std::string_view why_alone(bool had_company, std::string_view carriers_trouble) const;
+  Reason why_alone(bool had_company, const Reason& carriers_trouble) const;
 
  private:
   // How this peer learned of a member's card.
@@ -79,8 +79,9 @@ class Finder {
   bool is_better_anchor(const Contact& contact) const;
   size_t anchor_place() const;
   void check_on_open_anchors();
-  bool takes_turn_at_door();
-  bool is_queueing() const;
+  link::Standing standing() const;
+  bool may_be_small_call() const;
+  bool has_use_for(const link::Identity::Note& note, bool it_is_looking) const;
   void meet(const std::optional<link::Identity::Note>& note, const Meeting& meeting);
   // Like meet(), but for a peer that holds another code.
   void hear(size_t server, const rendezvous::Delivery& delivery, bool is_listed);
@@ -104,10 +105,11 @@ class Finder {
   std::vector<Address> seen_at_;    // where each server sees this peer
   std::vector<bool> shows_nobody_;  // likewise
   Time shown_list_at_ = kLongAgo;
-  Time queued_since_ = kNever;     // when it was first shown every anchor, and a seeker besides
-  Time asks_again_at_ = kLongAgo;  // while it queues
-  Time turn_began_ = kNever;       // at the door
-  bool is_anchor_ = context_.config.creates_call;  // by rank, and not only for that turn
+  Time called_pages_at_ = kLongAgo;  // as a newcomer
+  bool is_call_young_ = true;        // it has fewer anchors than the list has places
+  Time started_ = context_.now;
+  Usher usher_{context_, identity_, directory_, sender_, paths_};
+  bool is_anchor_ = context_.config.creates_call;  // by rank, and not only as an usher
   MemberId host_ = kNobody;
   Time found_member_at_ = kLongAgo;
   size_t known_ = 0;  // contacts, at the last review

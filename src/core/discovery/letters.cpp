@@ -136,7 +136,7 @@ void Letters::on_identity(const Envelope& envelope, const LetterBody& sealed_ide
   }
 }
 
-Kind Letters::answer_for(const control::Seat& run, std::string_view name) const {
+Kind Letters::answer_for(const control::RunId& run, std::string_view name) const {
   const DoorTable& door = directory_.guests().door;
   if (std::ranges::count(door.turned_away, run) > 0) return Kind::kTurnedAway;
   if (door.state == DoorState::kLocked) return Kind::kLocked;
@@ -160,7 +160,7 @@ void Letters::attend_to(Caller& caller) {
   // hold a code that this peer has yet to learn.
   const Time since = calling_since(caller.envelope);
   if (guests.door.state == DoorState::kOpen || guests.kicks_known_at < since) return;
-  const control::Seat run{sender_of(caller.letter), caller.letter.boot};
+  const control::RunId run{sender_of(caller.letter), caller.letter.boot};
   const Kind answer = answer_for(run, caller.letter.name);
   if (std::exchange(caller.told, answer) == answer) return;
   // A crowd that has just come is not in the log yet.

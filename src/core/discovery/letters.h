@@ -70,7 +70,7 @@ class Letters {
   bool is_up_to_date() const;
   bool is_welcome(const LetterBody& letter) const;
   Time calling_since(const Envelope& envelope);
-  LetterBody::Kind answer_for(const control::Seat& run, std::string_view name) const;
+  LetterBody::Kind answer_for(const control::RunId& run, std::string_view name) const;
   void attend_to(Caller& caller);
   void on_identity(const Envelope& envelope, const LetterBody& sealed_identity);
 

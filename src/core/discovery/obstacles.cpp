@@ -59,7 +59,7 @@ bool Obstacles::is_server_inside() const {
   return all_listed([](const Listed& one) { return link::is_private_v4(one.details.outside); });
 }
 
-std::string_view Obstacles::to_rendezvous() const {
+Reason Obstacles::to_rendezvous() const {
   const auto all_servers_have_only = [&](bool ipv4) {
     const std::vector<Address>& servers = context_.config.rendezvous;
     return std::ranges::any_of(servers, is_known) &&
@@ -69,18 +69,21 @@ std::string_view Obstacles::to_rendezvous() const {
            });
   };
   if (all_servers_have_only(true) && lacks_addresses_of(true)) {
-    return "neither a member nor the rendezvous answers: this peer has only IPv6, and the "
-           "rendezvous has only IPv4. Use another network, or a rendezvous that has both";
+    return {Cause::kOffline,
+            "neither a member nor the rendezvous answers: this peer has only IPv6, and the "
+            "rendezvous has only IPv4. Use another network, or a rendezvous that has both"};
   }
   if (all_servers_have_only(false) && lacks_addresses_of(false)) {
-    return "neither a member nor the rendezvous answers: this peer has only IPv4, and the "
-           "rendezvous has only IPv6. Use another network, or a rendezvous that has both";
+    return {Cause::kOffline,
+            "neither a member nor the rendezvous answers: this peer has only IPv4, and the "
+            "rendezvous has only IPv6. Use another network, or a rendezvous that has both"};
   }
-  return "neither a member nor the rendezvous answers: the network is down or blocks UDP, or "
-         "the rendezvous is not running";
+  return {Cause::kOffline,
+          "neither a member nor the rendezvous answers: the network is down or blocks UDP, or "
+          "the rendezvous is not running"};
 }
 
-std::string_view Obstacles::to_members(bool had_company, std::string_view carriers_trouble) const {
+Reason Obstacles::to_members(bool had_company, const Reason& carriers_trouble) const {
   const bool in_page = gateway::is_page(ours_.outside);
   if (in_page && !had_company && !carriers_trouble.empty()) return carriers_trouble;
   const auto all_have_only = [&](bool ipv4) {
@@ -98,8 +101,9 @@ std::string_view Obstacles::to_members(bool had_company, std::string_view carrie
            "network, or bring in a member who has both";
   }
   if (had_company) {
-    return "nobody else answers, so their programs or networks have probably stopped: stay, and "
-           "the call goes on when they come back";
+    return plainly(
+        "nobody else answers, so their programs or networks have probably stopped: stay, and "
+        "the call goes on when they come back");
   }
   if (is_server_inside()) {
     return "no path to any member: the rendezvous sees private addresses, since it runs in a "

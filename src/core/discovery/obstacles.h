@@ -20,10 +20,10 @@ class Obstacles {
   void on_listed(MemberId member, const link::Details& theirs, const Address& address);
 
   // Why no server answers.
-  std::string_view to_rendezvous() const;
+  Reason to_rendezvous() const;
   // Why no member can be reached. `had_company` says that this peer has reached members from its
   // present address, so that no NAT is to blame.
-  std::string_view to_members(bool had_company, std::string_view carriers_trouble) const;
+  Reason to_members(bool had_company, const Reason& carriers_trouble) const;
 
  private:
   struct Listed {

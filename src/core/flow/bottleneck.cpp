@@ -3,10 +3,10 @@
 namespace lanternhall::flow {
 namespace {
 
-// Used if the member states no uplink: a rate that nearly every link has, and a pace that holds no
-// speaker back.
+// Used if the member states no uplink, until the first train has measured it: a rate that nearly
+// every link has, and a pace at which a phone's modem fills more slowly than feedback comes.
 constexpr uint32_t kUnknownKbps = 2500;
-constexpr uint32_t kUnknownPaceKbps = 20'000;
+constexpr uint32_t kUnknownPaceKbps = 4000;
 constexpr uint32_t kUnknownCeilingKbps = 200'000;
 constexpr uint32_t kMostClaimKbps = 10'000'000;
 constexpr double kPaceShare = 0.98;

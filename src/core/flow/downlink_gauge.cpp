@@ -26,6 +26,7 @@ constexpr Duration kOthersQueueReturnsWithin = 1s;
 constexpr Duration kFirstTrust = 1500ms;  // in a verdict that a queue is someone else's
 constexpr Duration kLongestTrust = 20s;
 constexpr Duration kCrowdExplainsFor = 500ms;
+constexpr Duration kCrowdShowsWithin = 5s;
 constexpr Duration kLateAudio = 350ms;
 
 constexpr Duration kDoubtLasts = 1500ms;
@@ -178,6 +179,7 @@ void DownlinkGauge::settle_doubt(Time now) {
     relapses_ = relapse ? std::min<uint8_t>(relapses_ + 1, kMostRelapses) : 0;
     sound_after(now, relapse ? kPauseAfterRelapse * (1 << (relapses_ - 1)) : kShortestPause);
   }
+  if (now - std::exchange(fell_at_, now) > kCrowdShowsWithin) former_kbps_ = kbps_;
   set_rate(kbps);
 }
 
@@ -188,13 +190,16 @@ void DownlinkGauge::set_rate(double kbps) {
   ++edition_;
 }
 
+// A queue on every sender's uplink looks like one on this link, and a doubt is settled sooner than
+// the crowd is recognised. No sounding is sent while the crowd lasts, so that fall is taken back.
 void DownlinkGauge::on_crowd(Time now) {
   crowded_at_ = now;
   relapses_ = 0;
-  if (!queue_ && !doubt_) return;
+  const bool has_fallen = now - std::exchange(fell_at_, kLongAgo) <= kCrowdShowsWithin;
+  if (!queue_ && !doubt_ && !has_fallen) return;
   queue_.reset();
   doubt_.reset();
-  set_rate(kbps_);
+  set_rate(has_fallen ? std::max(kbps_, former_kbps_) : kbps_);
 }
 
 void DownlinkGauge::share_among(uint32_t sharers) {

@@ -114,6 +114,8 @@ class DownlinkGauge {
   Window window_;
   std::optional<Queue> queue_;
   std::optional<Doubt> doubt_;
+  Time fell_at_ = kLongAgo;  // when a doubt last lowered the lasting rate
+  double former_kbps_ = 0;   // the rate before that series of falls
   Time crowded_at_ = kLongAgo;
   Time others_queue_ended_ = kLongAgo;
 

@@ -56,7 +56,9 @@ Time Pacer::clear_at(Time now, Priority priority) const {
 void Pacer::charge(Time now, size_t wire_bytes, Priority priority) {
   if (kbps_ == kNoLimit) return;
   const Duration length{wire_bytes * 8000 / kbps_};
-  busy_until_ = std::max(busy_until_, now) + length;
+  // What this pacer lets out never queues for longer. Other traffic, as to the servers, may, but
+  // the link drops that excess, and control messages must not wait for it.
+  busy_until_ = std::clamp(busy_until_, now, now + 2 * kControlQueue) + length;
   if (priority == Priority::kAudio) {
     audio_owed_at_ =
         std::clamp(audio_owed_at_, now - kAudioBurst, now + kAudioQueue) + kAudioShare * length;

@@ -14,7 +14,7 @@ constexpr double kFullUse = 0.8;
 constexpr double kSaturatedUse = 0.93;
 
 constexpr double kThinKbps = 2 * Throttle::kLeastPaceKbps;
-constexpr double kThinUse = 0.7;  // so few datagrams tell a rate only roughly
+constexpr double kThinUse = 0.9;  // so few datagrams tell a rate only roughly
 constexpr double kLeastDrainingShare = 1. / 3;
 constexpr Duration kQueueThatSpoilsAudio = 150ms;
 constexpr double kBeyondCarried = 1.15;
@@ -59,6 +59,11 @@ uint32_t bounded(double kbps) {
   return static_cast<uint32_t>(std::clamp<double>(kbps, Throttle::kLeastKbps, kMostKbps));
 }
 
+bool is_plain_excess(double sent_kbps, double delivered_kbps) {
+  return sent_kbps - delivered_kbps >=
+         std::max<double>(Throttle::kLeastPaceKbps, delivered_kbps * kPlainExcess);
+}
+
 }  // namespace
 
 Time Throttle::Trial::drained() const {
@@ -99,8 +104,14 @@ bool Throttle::Trial::needs_all_held() const {
   return queue >= kLongestDrain && carried_kbps() > kLeastPaceKbps;
 }
 
-// Behind a surge this long all audio is late, and control alone would keep the queue for a second.
-// So the quickest way to be heard again is to send next to nothing until it has drained.
+// Behind a long surge all audio is late. If the link has slowed, control alone would keep that
+// queue for a second, so the quickest way to be heard again is to send next to nothing until it has
+// drained. A link that still carries its rate was only overrun by a burst, and has drained by the
+// time that the surge is reported. Silence would then only make this peer seem dead.
+bool Throttle::Trial::is_worth_a_hush(uint32_t rate_kbps) const {
+  return surged && queue >= kSurgeWorthAHush && carried_kbps() < rate_kbps * kFullUse;
+}
+
 bool Throttle::Trial::is_hushed(Time now) const {
   const Duration length = scaled(std::min(queue, kLongestDrain), kBeyondReportedSurge);
   return hushed_at != kNever && now + kReviewInterval / 2 < hushed_at + length;
@@ -130,6 +141,8 @@ void Throttle::measure_use(Time now) {
   const double kbps = sent_.sample(span, 2 * span);
   essential_.sample(span, 4 * span);
   if (trial_) trial_->drainable += scaled(span, std::max(1 - kbps / trial_->delivered_kbps, 0.));
+  const bool is_cut = !trial_ && rate_.kbps < former_.kbps && full_at_kbps_ > 0;
+  drainable_ = is_cut ? std::max(drainable_ + scaled(span, 1 - kbps / full_at_kbps_), 0us) : 0us;
   // Beyond its share, bulk takes only what nothing else wants.
   bulk_.sample(span, 2 * span);
   const double filler_kbps = std::max(bulk_.kbps() - 1. * pacer_.kbps() / Pacer::kBulkShare, 0.);
@@ -162,6 +175,7 @@ bool Throttle::watch(Time now, const Evidence& evidence) {
   // If another upload happens to back off during a trial, this peer is wrongly blamed for the
   // queue. That queue then comes back, and counts as the same episode.
   if (now - episode_at_ <= kOneEpisode && evidence.queue >= kStandingQueue) episode_at_ = now;
+  reconsider_cut(now, evidence);
   if (sharing() && now - queue_.last_seen() > kSharedQueueGoneAfter) {
     share_kbps_ = kNoLimit;
     apply_pace(now);
@@ -188,6 +202,21 @@ bool Throttle::watch(Time now, const Evidence& evidence) {
   return false;
 }
 
+// A queue that outlasts all the room that this peer has left since its cut is someone else's, and
+// the cut took this peer's part of the link for the whole. No train can go while that queue stands,
+// and a peer whose pictures have stopped sends too little for another trial.
+void Throttle::reconsider_cut(Time now, const Evidence& evidence) {
+  // A longer queue, or one that overflows, may mean that the link has become slower still.
+  const bool is_mild = evidence.delay < kUnbearableQueue && !loss_.unusual();
+  if (evidence.delay < kOverflowDelay || !is_mild) drainable_ = {};
+  if (drainable_ > evidence.delay + kFeedbackLag) retract_cuts(now);
+}
+
+void Throttle::retract_cuts(Time now) {
+  if (now - episode_at_ > kOneEpisode) return;
+  set_rate(now, {std::max(rate_.kbps, former_.kbps), std::max(rate_.pace_kbps, former_.pace_kbps)});
+}
+
 bool Throttle::queue_needs_trial(Time now, const Evidence& evidence) const {
   if (queue_.both_ways() || queue_.harm(now) < patience_) return false;
   if (is_deep_cut(evidence.delivered_kbps) && !has_filled_queue(now, evidence)) return false;
@@ -202,8 +231,7 @@ bool Throttle::queue_needs_trial(Time now, const Evidence& evidence) const {
 bool Throttle::has_filled_queue(Time now, const Evidence& evidence) const {
   if (evidence.surges) return true;
   const bool stood = queue_.stood_for(now) >= kLongerThanAStall;
-  const bool excess = sent_.kbps() - evidence.delivered_kbps >=
-                      std::max<double>(kLeastPaceKbps, evidence.delivered_kbps * kPlainExcess);
+  const bool excess = is_plain_excess(sent_.kbps(), evidence.delivered_kbps);
   if (evidence.queue >= kUnbearableQueue) return excess || stood || queue_.certain();
   return (excess && (loss_.unusual() || queue_.certain())) ||
          (stood && loss_.recent() >= loss_.random() + kSuspectLoss / 2);
@@ -307,6 +335,11 @@ bool Throttle::judge_queue(Time now, Trial& trial, const Evidence& evidence) {
     end_trial(now);
     return false;
   }
+  if (shortened && is_doubtful(trial) && now - episode_at_ > kOneEpisode) {
+    begin_episode(now);
+    end_trial(now);
+    return false;
+  }
   const bool backed_off = trial.drainable >= scaled(trial.queue, kRealBackOff);
   const bool guilty = shortened || trial.drowned_audio() ||
                       (trial.overflowed && (trial.gross() || loss_.unusual())) ||
@@ -318,6 +351,18 @@ bool Throttle::judge_queue(Time now, Trial& trial, const Evidence& evidence) {
   }
   end_trial(now);
   return guilty;
+}
+
+// An upload that starts fills the queue and then backs off, which looks just like a surge that the
+// trial has drained. A fading link would have delivered plainly less than was sent. If it has faded
+// all the same, its queue soon comes back, and the second trial convicts.
+bool Throttle::is_doubtful(const Trial& trial) const {
+  return trial.surged && is_deep_cut(trial.delivered_kbps) && trial.delay < kUnbearableQueue &&
+         !trial.overflowed && !is_plain_excess(trial.sent_kbps, trial.delivered_kbps);
+}
+
+void Throttle::begin_episode(Time now) {
+  if (now - std::exchange(episode_at_, now) > kOneEpisode) former_ = rate_;
 }
 
 bool Throttle::judge_loss(Time now, Trial& trial, const Evidence& evidence) {
@@ -344,7 +389,7 @@ bool Throttle::judge_loss(Time now, Trial& trial, const Evidence& evidence) {
 
 // While a queue stands the link is never idle, so what it carried is its rate.
 void Throttle::convict(Time now, const Trial& trial) {
-  if (now - std::exchange(episode_at_, now) > kOneEpisode) former_ = rate_;
+  begin_episode(now);
   full_at_kbps_ = std::min(bounded(trial.carried_kbps()), rate_.pace_kbps);
   rate_.pace_kbps = bounded(full_at_kbps_ * kCut);
   rate_.kbps = std::min({rate_.kbps, rate_.pace_kbps, bounded(trial.delivered_kbps * kCut)});
@@ -356,9 +401,7 @@ void Throttle::convict(Time now, const Trial& trial) {
 
 // Backing off further would only hand the link to a flow that fills whatever it is left.
 void Throttle::share(Time now, const Trial& trial) {
-  if (now - episode_at_ <= kOneEpisode) {
-    rate_ = {std::max(rate_.kbps, former_.kbps), std::max(rate_.pace_kbps, former_.pace_kbps)};
-  }
+  retract_cuts(now);
   // A share that had to be tried again may rest on too high a rate.
   const double least_share = sharing() ? kFairShare / 2 : kFairShare;
   const double most_kbps = sharing() ? share_kbps_ : rate_.kbps * kLargestShare;
@@ -385,7 +428,7 @@ void Throttle::apply_pace(Time now) {
   uint32_t kbps = std::min(rate_.pace_kbps, crowd_.pace_kbps());
   if (sharing()) kbps = std::min(kbps, bounded(share_kbps_ * kPaceBeyondShare));
   if (trial_) kbps = std::min(kbps, bounded(trial_->pace_kbps()));
-  if (trial_ && trial_->surged && trial_->queue >= kSurgeWorthAHush)
+  if (trial_ && trial_->is_worth_a_hush(rate_.kbps))
     trial_->hushed_at = std::min(trial_->hushed_at, now);
   if (trial_ && trial_->is_hushed(now)) {
     pacer_.set_rate(now, kHushedKbps);

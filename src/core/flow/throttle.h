@@ -118,6 +118,7 @@ class Throttle {
     bool drowned_audio() const;
     bool needs_audio_held() const;
     bool needs_all_held() const;
+    bool is_worth_a_hush(uint32_t rate_kbps) const;
     bool is_hushed(Time now) const;
     double carried_kbps() const { return delivered_kbps / (1 - random_loss); }
   };
@@ -126,12 +127,17 @@ class Throttle {
   bool is_deep_cut(double kbps) const;
   void measure_use(Time now);
   bool watch(Time now, const Evidence& evidence);
+  void reconsider_cut(Time now, const Evidence& evidence);
+  // Restores the rate from before this episode's convictions.
+  void retract_cuts(Time now);
   bool queue_needs_trial(Time now, const Evidence& evidence) const;
   bool has_filled_queue(Time now, const Evidence& evidence) const;
   void yield_to_crowd(Time now, const Evidence& evidence, bool harmed);
   void watch_backlog(Time now, const Evidence& evidence);
   void begin_trial(Time now, Symptom symptom, const Evidence& evidence, float random_loss);
   bool judge_queue(Time now, Trial& trial, const Evidence& evidence);
+  bool is_doubtful(const Trial& trial) const;
+  void begin_episode(Time now);
   bool judge_loss(Time now, Trial& trial, const Evidence& evidence);
   void convict(Time now, const Trial& trial);
   void share(Time now, const Trial& trial);
@@ -158,6 +164,7 @@ class Throttle {
   Time episode_at_ = kLongAgo;  // the last conviction, or a queue that has kept coming back since
   uint32_t full_at_kbps_ = 0;   // the rate that the link carried then
   Rate former_;  // the rate before a series of convictions, which a download may have started
+  Duration drainable_{};  // how much of the present queue the peer has let drain since its cut
   double sent_at_cut_kbps_ = 0;
   uint32_t share_kbps_ = kNoLimit;
   double sent_when_shared_kbps_ = 0;

@@ -29,6 +29,11 @@ void Workload::charge(Time now) {
   busy_until_ = std::clamp(busy_until_, now, now + kLongestBacklog) + work;
 }
 
+void Workload::charge_connection(Time now) {
+  constexpr int kDatagramsOfWork = 150;  // see journal/sixty-browsers.md
+  for (int datagram = 0; datagram < kDatagramsOfWork; ++datagram) charge(now);
+}
+
 Time Workload::clear_at(Priority priority) const {
   return priority <= Priority::kAudio || capacity_ == 0 ? kLongAgo : busy_until_ - kVideoBacklog;
 }

@@ -12,6 +12,8 @@ class Workload {
   // Sets how many datagrams a second would fill the processor. With 0, nothing is limited.
   void set_capacity(uint32_t per_second) { capacity_ = per_second; }
   void charge(Time now);
+  // The browser has made a connection, with datagrams and work that the page does not see.
+  void charge_connection(Time now);
   Time clear_at(Priority priority) const;
   // Call a few times a second, with what has lately been sent.
   void review(Duration span, double sent_kbps);

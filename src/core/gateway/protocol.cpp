@@ -5,7 +5,7 @@
 namespace lanternhall::gateway {
 namespace {
 
-// 2001:20::/32 is within the range that RFC 7343 sets aside for hashes that stand in for addresses.
+// 2001:20::/32 is within the range that RFC 7343 sets aside for hashes that are used as addresses.
 constexpr std::array<uint8_t, 4> kPrefix{0x20, 0x01, 0x00, 0x20};
 constexpr uint16_t kPort = 1;
 

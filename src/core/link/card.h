@@ -42,6 +42,28 @@ struct Card {
   static void fields(auto& self, auto& codec) { codec(self.credentials, self.details); }
 };
 
+enum class Crowd : uint8_t {
+  kNone,
+  kArriving,  // pages are joining by the dozen
+  kQueueing,  // and some have been turned away
+};
+
+// Why a run is at the rendezvous, which tells the others there whether to call it.
+struct Standing {
+  enum Kind : uint8_t {
+    kMember,    // it keeps the call findable, or has lost the others
+    kNewcomer,  // it has never had a feed, and came without the log
+    kUsher,     // it is there only to let others in
+  };
+  static constexpr Duration kTick = 250ms;
+  static constexpr uint8_t kMostTicks = 63;
+
+  Kind kind : 2 = kMember;
+  uint8_t ticks : 6 = 0;  // for which a newcomer has waited
+
+  Duration waited() const { return kTick * int{ticks}; }
+};
+
 // The world sees them at one IPv4 address, or in one IPv6 subnet.
 bool shares_address(const Details& a, const Details& b);
 

@@ -85,7 +85,7 @@ class Carrier {
   virtual void on_timer() {}
   virtual Time deadline() const { return kNever; }
   // Why members that have been found cannot be reached, in words for a user. Empty if unknown.
-  virtual std::string_view trouble() const { return {}; }
+  virtual Reason trouble() const { return {}; }
 
   // The rest is for a carrier that crosses NATs by the links' own probes.
 

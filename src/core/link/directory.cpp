@@ -9,6 +9,8 @@ constexpr Duration kCountHoldsFor = 5s;
 // So many arrivals in so long make a crowd, which then lasts as long again.
 constexpr size_t kCrowd = 8;
 constexpr Duration kCrowdWithin = 3s;
+// Whoever was turned away has called again by then.
+constexpr Duration kQueueLasts = 1s;
 
 bool is_worth_passing_on(const Link& link, Details details) {
   const Details& old = link.card.details;
@@ -81,13 +83,36 @@ void Directory::follow(const GuestTable& guests) {
   guests_ = &guests;
   const size_t before =
       std::exchange(present_, std::ranges::count(guests.rows, true, &GuestTable::Row::is_present));
+  // Those who joined before this peer are no arrivals, however quickly it reads of them.
+  const Contact& self = identity_.contact();
+  if (!std::exchange(is_on_roster_, guests.of(self.id).newest_run == self.boot)) return;
   if (present_ <= before) return;
   std::erase_if(arrivals_, [&](Time at) { return context_.now - at > kCrowdWithin; });
   arrivals_.resize(arrivals_.size() + std::min(present_ - before, kCrowd), context_.now);
-  if (arrivals_.size() >= kCrowd) note_crowd();
+  if (arrivals_.size() >= kCrowd && present_ > kLargestMeshOfAPage) on_crowd_seen(Crowd::kArriving);
 }
 
-void Directory::note_crowd() { crowded_until_ = context_.now + kCrowdWithin; }
+void Directory::Throng::note(Time now, Crowd crowd) {
+  if (crowd >= Crowd::kArriving) arrives_until = now + kCrowdWithin;
+  if (crowd >= Crowd::kQueueing) queues_until = now + kQueueLasts;
+}
+
+Crowd Directory::Throng::at(Time now) const {
+  return now < queues_until    ? Crowd::kQueueing
+         : now < arrives_until ? Crowd::kArriving
+                               : Crowd::kNone;
+}
+
+void Directory::on_crowd_seen(Crowd crowd) {
+  crowd_seen_.note(context_.now, crowd);
+  crowd_.note(context_.now, crowd);
+}
+
+bool Directory::waits_for_crowd() const {
+  constexpr Duration kBetweenMembers = 50ms;
+  const auto turn = static_cast<int>(static_cast<uint64_t>(identity_.contact().id) % members());
+  return is_crowded(kBetweenMembers * turn);
+}
 
 void Directory::on_members_told(size_t members) {
   if (members < call_size()) return;

@@ -98,12 +98,18 @@ class Directory {
   bool is_large() const { return call_size() > kLargestMesh; }
   // Pages are joining by the dozen, or were within `since` of its end.
   bool is_crowded(Duration since = {}) const {
-    return has_pages_ && context_.now - since < crowded_until_;
+    return has_pages_ && context_.now - since < crowd_.arrives_until;
   }
-  void note_crowd();
-  // See tree_routes.h.
+  bool has_queue() const { return has_pages_ && context_.now < crowd_.queues_until; }
+  void on_crowd_seen(Crowd crowd);
+  void on_crowd_told(Crowd crowd) { crowd_.note(context_.now, crowd); }
+  // Only this is passed on, so that no rumour keeps itself alive.
+  Crowd crowd_seen() const { return crowd_seen_.at(context_.now); }
+  // Links that can wait do so until the crowd is in, and members then open them one after another.
+  bool waits_for_crowd() const;
+  // See tree_routes.h. In a crowd, few members have a link to a hub.
   bool routes_along_tree() const {
-    return is_large() && (has_pages_ || identity_.details().profile.page);
+    return (is_large() && (has_pages_ || identity_.details().profile.page)) || is_crowded();
   }
   bool is_on_demand(const Profile& a, const Profile& b) const {
     return call_size() > (a.page || b.page ? kLargestMeshOfAPage : kLargestMesh);
@@ -131,10 +137,19 @@ class Directory {
   void outline(Footprint& footprint, MemberId member, bool sending) const;
 
  private:
+  struct Throng {
+    Time arrives_until = kLongAgo;
+    Time queues_until = kLongAgo;
+
+    void note(Time now, Crowd crowd);
+    Crowd at(Time now) const;
+  };
+
   static inline const GuestTable kOpenToAll;
 
   size_t call_size() const {
-    return std::max(members(), context_.now < members_told_until_ ? members_told_ : 0);
+    return std::max({members(), context_.now < members_told_until_ ? members_told_ : 0,
+                     is_crowded() ? kLargestMeshOfAPage + 1 : 0});
   }
   Link* find(const Credentials& credentials) const;
   void set_stage(Link& link, Stage stage);
@@ -160,7 +175,9 @@ class Directory {
   bool has_pages_ = false;
   size_t present_ = 0;
   std::vector<Time> arrivals_;  // the latest on the roster
-  Time crowded_until_ = kLongAgo;
+  Throng crowd_;
+  Throng crowd_seen_;
+  bool is_on_roster_ = false;
   size_t members_told_ = 0;
   Time members_told_until_ = kLongAgo;
   uint32_t changes_ = 0;

@@ -44,7 +44,7 @@ struct DoorTable {
   DoorState state = DoorState::kOpen;
   bool lobby_is_full = false;
   std::vector<MeetingState::Visitor> waiting;
-  std::vector<control::Seat> turned_away;
+  std::vector<control::RunId> turned_away;
 };
 
 // Who may connect, and what each may be given. Membership writes it, and the links only read it.
@@ -70,7 +70,7 @@ struct GuestTable {
 
   std::vector<Row> rows;  // in the order of their members
   Row anyone_else;
-  std::vector<control::Seat> replaced_runs;
+  std::vector<control::RunId> replaced_runs;
   OtherSecrets secrets;
   DoorTable door;
   Reception reception = Reception::kUnasked;
@@ -108,7 +108,7 @@ struct GuestTable {
   }
   RunStatus status_of(MemberId member, BootId boot) const {
     if (of(member).newest_run == boot) return RunStatus::kNewest;
-    const bool replaced = std::ranges::count(replaced_runs, control::Seat{member, boot}) > 0;
+    const bool replaced = std::ranges::count(replaced_runs, control::RunId{member, boot}) > 0;
     return replaced ? RunStatus::kReplaced : RunStatus::kUnknown;
   }
 };

@@ -74,10 +74,12 @@ bool Identity::is_invited(const Card& card) const {
   return is_under(invite_, card) || (also_accepted_ && is_under(*also_accepted_, card));
 }
 
-void Identity::write_note(Writer& out) { seal_card(out, invite_, card_); }
+void Identity::write_note(Writer& out, Standing standing) {
+  seal_card(out, invite_, card_, standing);
+}
 
 void Identity::write_note(Writer& out, const InviteKey& invite) {
-  seal_card(out, invite, card_under(invite));
+  seal_card(out, invite, card_under(invite), {});
 }
 
 Card Identity::card_under(const InviteKey& invite) const {
@@ -87,10 +89,12 @@ Card Identity::card_under(const InviteKey& invite) const {
   return card;
 }
 
-void Identity::seal_card(Writer& out, const InviteKey& invite, const Card& card) {
+void Identity::seal_card(Writer& out, const InviteKey& invite, const Card& card,
+                         Standing standing) {
   std::array<uint8_t, kMaxNoteBytes> buffer;
   Writer text(buffer);
   Encoder{text}(card);
+  if (standing.kind != Standing::kMember) text.fixed(standing);
   seal(out, invite, text.written());
 }
 
@@ -129,7 +133,10 @@ std::optional<Identity::Note> Identity::read_note(ByteView note, const InviteKey
   Reader in(opened->text);
   Note read{.version = opened->version};
   read.card.credentials.key = opened->older_key();
-  if (read.version == kWireVersion) read.card = read_as<Card>(in);
+  if (read.version == kWireVersion) {
+    read.card = read_as<Card>(in);
+    if (in.remaining() > 0) read.standing = in.fixed<Standing>();
+  }
   return in.ok() ? std::optional(read) : std::nullopt;
 }
 

@@ -15,11 +15,12 @@ inline bool is_under(const InviteKey& invite, const Card& card) {
 class Identity {
  public:
   static constexpr size_t kMaxNoteBytes =
-      sizeof(uint32_t) + kMaxCardBytes + sizeof(bool) + InviteKey::kOverheadBytes;
+      sizeof(uint32_t) + kMaxCardBytes + sizeof(Standing) + InviteKey::kOverheadBytes;
 
   struct Note {
     uint8_t version = kWireVersion;
     Card card;  // from an earlier version only the key is read, and from a later one nothing
+    Standing standing;
   };
 
   explicit Identity(const PeerConfig& config);
@@ -42,7 +43,7 @@ class Identity {
   std::optional<Note> read_retired_note(ByteView note) const;
   bool is_invited(const Card& card) const;
   // A note is a card that only holders of the invite can write or read.
-  void write_note(Writer& out);
+  void write_note(Writer& out, Standing standing = {});
   std::optional<Note> read_note(ByteView note) const;
   // The same, as if this peer held that invite.
   void write_note(Writer& out, const InviteKey& invite);
@@ -68,7 +69,7 @@ class Identity {
   Signature sign(ByteView bytes) const { return suite_.sign(signing_, bytes); }
 
  private:
-  void seal_card(Writer& out, const InviteKey& invite, const Card& card);
+  void seal_card(Writer& out, const InviteKey& invite, const Card& card, Standing standing);
 
   const CipherSuite& suite_;
   SigningKey signing_;

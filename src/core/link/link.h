@@ -42,11 +42,13 @@ struct CarrierState {
 // Who needs a link to be direct, in a call where not all are.
 struct Demand {
   static constexpr Duration kLasts = 3s;
+  static constexpr Duration kDialTakes = 2s;  // to or from a page, unless something goes wrong
 
-  Time until = kLongAgo;  // this peer needs it until then
-  bool there = false;     // the other end needs it
-  bool told = true;       // what the other end was last told of this peer's need
-  bool sought = false;    // the carrier has been asked to connect
+  Time until = kLongAgo;       // this peer needs it until then
+  bool there = false;          // the other end needs it
+  bool told = true;            // what the other end was last told of this peer's need
+  bool sought = false;         // the carrier has been asked to connect
+  Time dialled_at = kLongAgo;  // see Dials
   Time unmet_since = kNever;
   Time failed_at = kLongAgo;
 };

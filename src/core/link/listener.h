@@ -33,7 +33,7 @@ class LinkListener {
   // A member that holds another code has offered a link.
   virtual void on_welcomed() {}
   // A stranger is waiting in the lobby under that name. An empty name means that it has given up.
-  virtual void on_visitor(const control::Seat& /*run*/, std::string_view /*name*/) {}
+  virtual void on_visitor(const control::RunId& /*run*/, std::string_view /*name*/) {}
   // Lets a message on the log's channel go out together with a greeting, so that it need not wait
   // for the greeting's answer. `is_listed` says that the stranger is known from the rendezvous or
   // from its own call, and not from a member.

@@ -29,8 +29,9 @@ enum class Kind : uint8_t {
   kAskByName,     // members whose cards the sender lacks
   kChanges,       // of others' details
   kChangesWanted,
-  kUnban,   // see GuestTable::own_unban
-  kBundle,  // see Bundles
+  kUnban,     // see GuestTable::own_unban
+  kBundle,    // see Bundles
+  kStranded,  // a page that calls cannot be reached by those who are listed
 };
 
 // How a datagram is being relayed.
@@ -58,9 +59,12 @@ struct Probe {
 // Follows a probe on a link that is direct only on demand.
 struct DemandNote {
   bool needs_direct = true;
-  uint32_t members = 0;  // of the call, as the sender counts them
+  uint32_t members = 0;        // of the call, as the sender counts them
+  Crowd crowd = Crowd::kNone;  // as the sender has seen it, and not as it was told
 
-  static void fields(auto& self, auto& codec) { codec(self.needs_direct, self.members); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.needs_direct, self.members, self.crowd);
+  }
 };
 
 class LinkMessage : public Message {

@@ -42,7 +42,7 @@ void Neighbours::review() {
     if (in_demand || link->stage != Stage::kCurrent) continue;
     if (link->route.direct()) {
       spares.push_back(link.get());
-    } else if (paths_.is_called_in_vain(*link)) {
+    } else if (paths_.is_called_in_vain(*link) && !directory_.is_crowded()) {
       unreached.push_back(link.get());
     }
   }
@@ -62,7 +62,7 @@ void Neighbours::review() {
 
 // Each new link costs the hubs some relaying, which a crowd of newcomers needs for getting in.
 bool Neighbours::is_arriving() const {
-  if (identity_.details().profile.page && directory_.is_crowded()) return true;
+  if (identity_.details().profile.page && directory_.waits_for_crowd()) return true;
   return directory_.routes_along_tree() && directory_.contacts().size() < directory_.members() / 2;
 }
 
@@ -71,7 +71,8 @@ void Neighbours::follow_demand(Link& link) {
   if (link.stage > Stage::kCurrent) demand.until = kLongAgo;
   if (!directory_.in_touch(link)) demand.there = false;
   // A page can take few newcomers at a time, so they keep their anchors only until they are fed.
-  if (directory_.routes_along_tree() && link.listed_at != kLongAgo && is_direct(link) &&
+  if ((directory_.routes_along_tree() || directory_.is_crowded()) && link.listed_at != kLongAgo &&
+      is_direct(link) &&
       (context_.place.epoch == Epoch{} || demand.until == link.listed_at + Demand::kLasts)) {
     demand.until = context_.now + kIdleAfter / 2;
   }

@@ -134,7 +134,12 @@ void Paths::probe(Link& link) {
   if (link.route.known()) send_probe(link, link.route, ask);
   if (search || !link.route.direct()) try_directly(link, link.route.address);
   const bool first_try = link.unanswered == 0;
-  if (search && !(first_try && !link.route.known() && link.profile().nat == Nat::kOpen)) {
+  // Both ends are dialling already, and their tickets go by the rendezvous.
+  const bool meets_at_door = link.stage == Stage::kStranger && !in_use(link) &&
+                             directory_.is_crowded() &&
+                             context_.now - link.listed_at < Demand::kLasts;
+  if (search && !meets_at_door &&
+      !(first_try && !link.route.known() && link.profile().nat == Nat::kOpen)) {
     // The introducer is sure to know the link, but must not end up carrying every relayed path.
     const bool introduced = first_try && !link.route.known() && link.introducer != kNobody &&
                             (directory_.contacts().size() < kEnoughRelays ||
@@ -153,7 +158,7 @@ void Paths::probe(Link& link) {
 
 void Paths::try_directly(Link& link, const Address& except) {
   const bool is_spare = link.stage == Stage::kCurrent && link.route.direct();
-  if (!is_spare && !directory_.is_in_demand(link)) return;
+  if ((!is_spare && !directory_.is_in_demand(link)) || !dials_.admit(link)) return;
   link.demand.sought = true;
   for (const Address& address : carrier_.connect(link)) {
     if (address != except) send_probe(link, {address}, {.stamp = stamp()});
@@ -161,6 +166,7 @@ void Paths::try_directly(Link& link, const Address& except) {
 }
 
 void Paths::on_up(Link& link, const Address& address) {
+  sender_.workload().charge_connection(context_.now);
   link.demand.sought = true;
   link.demand.until = std::max(link.demand.until, context_.now + kInUseFor);
   greet(link, {address});
@@ -199,7 +205,8 @@ void Paths::send_probe(Link& link, const Route& route, Probe probe) {
   const bool needs_direct = directory_.needs_direct(link);
   if (probe.stamp != 0) link.demand.told = needs_direct;
   if (directory_.is_on_demand(link))
-    Encoder{message}(DemandNote{needs_direct, static_cast<uint32_t>(directory_.members())});
+    Encoder{message}(DemandNote{needs_direct, static_cast<uint32_t>(directory_.members()),
+                                directory_.crowd_seen()});
   sender_.send(link, route, message,
                may_not_know_us ? Sender::Wrapping::kHello : Sender::Wrapping::kPlain, *hops);
   if (const Bytes& proof = directory_.guests().own_unban; may_not_know_us && !proof.empty()) {
@@ -236,8 +243,7 @@ Duration Paths::retry_wait(const Link& link) {
   const Duration cap =
       in_doubt ? kLostAfterSilence / kLostAfter : std::clamp(slowed, kEarlyRetryCap, kLateRetryCap);
   // A page's connection is made without probes. They would only load the member who relays them.
-  const bool is_dialled = (link.profile().page || identity_.details().profile.page) &&
-                          (!link.route.direct() || !link.route.known());
+  const bool is_dialled = is_with_page(link) && (!link.route.direct() || !link.route.known());
   const Duration wait = std::max(
       {std::min(answer_time(link) * (1 << doublings), cap), is_dialled ? kTimeToDial : Duration{},
        follows_tree(directory_, link) ? kAnswerTimeAlongTree : Duration{}});
@@ -249,6 +255,10 @@ Duration Paths::retry_wait(const Link& link) {
 Duration Paths::idle_retry_wait() const {
   const auto links = static_cast<int>(directory_.links().size());
   return std::min(kIdleRetryEach * (links - kLinksOfASmallCall), kEarlyRetryCap);
+}
+
+bool Paths::is_with_page(const Link& link) const {
+  return link.profile().page || identity_.details().profile.page;
 }
 
 bool Paths::in_use(const Link& link) const { return context_.now - link.last_used <= kInUseFor; }
@@ -412,6 +422,8 @@ void Paths::on_answer(Link& link, const Route& route, Time asked) {
   if (link.punches_left > 0 && !follows_tree(directory_, link) && directory_.is_in_demand(link) &&
       can_meet(identity_.details().profile, link.profile())) {
     wait = kShortestAnswerTime * (1 << (kPunches - link.punches_left--));
+    // A page's ticket repeats by itself.
+    if (is_with_page(link)) wait = Demand::kDialTakes;
   }
   schedule(link, context_.now + context_.random.jittered(wait));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/link/dials.h"
 #include "core/link/listener.h"
 #include "core/link/messages.h"
 #include "core/link/sender.h"
@@ -82,6 +83,8 @@ class Paths {
   void spread_details();
   void sample_round_trip(Link& link, Duration round_trip);
 
+  Dials& dials() { return dials_; }
+
   // The rest is for links that are direct only on demand.
   void need_direct(Link& link);
   // Probes if the other end does not know whether this one needs the link.
@@ -107,6 +110,7 @@ class Paths {
   void send_probe(Link& link, const Route& route, Probe probe);
   void answer(Link& link, const Route& route, const Probe& probe);
   void on_answer(Link& link, const Route& route, Time asked);
+  bool is_with_page(const Link& link) const;
   void follow_live_relay(Link& link);
   void adopt(Link& link, const Route& route);
   Duration answer_time(const Link& link);
@@ -123,6 +127,7 @@ class Paths {
   Sender& sender_;
   Carrier& carrier_;
   LinkListener& listener_;
+  Dials dials_{context_, identity_, directory_};
   Time long_freeze_ended_at_ = kLongAgo;
   Time newest_answered_ask_ = kLongAgo;  // when that probe was sent
   Time started_;

@@ -73,11 +73,12 @@ void Sender::send_raw(const Address& to, ByteView datagram, Priority priority, u
   emit(to, datagram, priority, hops);
 }
 
-void Sender::emit(const Address& to, ByteView datagram, Priority priority, uint8_t hops) {
-  if (!carrier_.send(to, datagram, cargo_of(priority), hops)) return;
+bool Sender::emit(const Address& to, ByteView datagram, Priority priority, uint8_t hops) {
+  if (!carrier_.send(to, datagram, cargo_of(priority), hops)) return false;
   workload_.charge(context_.now);
   ++context_.counters.datagrams_sent;
   context_.counters.bytes_sent += datagram.size();
+  return true;
 }
 
 bool Sender::passes_uplink(const Link& link) const {
@@ -238,13 +239,18 @@ void Sender::put_on_wire(Link& link, const Address& to, ByteView datagram, Prior
   const size_t wire_bytes = datagram.size() + ip_and_udp_bytes(to);
   link.last_sent = context_.now;
   link.size_limit.on_sent(context_.now, wire_bytes);
+  // A connection that is not up yet takes nothing.
+  if (!emit(to, datagram, priority, hops) && to != link.route.address) return;
   if (passes_uplink(link)) uplink_.throttle.charge(context_.now, wire_bytes, priority);
   if (is_control(priority)) other_bytes_ += wire_bytes;
-  emit(to, datagram, priority, hops);
 }
 
 bool Sender::send_ticket(Link& link, ByteView ticket) {
   if (sizeof(Kind) + ticket.size() > kMaxMessageBytes) return false;
+  // The way through other members leads through the hubs, so a server gets the first try.
+  if (directory_.routes_along_tree() && !link.route.direct() &&
+      context_.now - link.demand.dialled_at < Demand::kDialTakes * 3 / 4)
+    return false;
   LinkMessage message(Kind::kTicket);
   message.raw(ticket);
   return send(link, link.route, message);
@@ -325,8 +331,10 @@ bool Sender::is_linked(const Contact& relay, const Link& target) const {
 }
 
 bool Sender::may_time_trains(const Link& link) const {
-  if (!directory_.is_large()) return true;
   const Place& place = context_.place;
+  // A page's first contact may be on a thin line, and be letting many others in.
+  if (identity_.details().profile.page && place.epoch == Epoch{}) return false;
+  if (!directory_.is_large() && !directory_.is_crowded()) return true;
   // Every newcomer has a link to the members that the rendezvous names.
   const bool is_everyones = place.is_hub(link.id) || link.listed_at != kLongAgo;
   return place.source != kNobody && link.route.direct() &&

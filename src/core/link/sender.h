@@ -82,7 +82,7 @@ class Sender {
   void charge_path(Link& link, size_t wire_bytes, Priority priority);
   void put_on_wire(Link& link, const Address& to, ByteView datagram, Priority priority,
                    uint8_t hops);
-  void emit(const Address& to, ByteView datagram, Priority priority, uint8_t hops);
+  bool emit(const Address& to, ByteView datagram, Priority priority, uint8_t hops);
 
   Context& context_;
   Identity& identity_;

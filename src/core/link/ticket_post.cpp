@@ -53,6 +53,7 @@ void TicketPost::on_signal(ByteView sealed, gateway::Dialler& dialler) {
     Bytes copy(sealed.begin(), sealed.end());
     const Session::Opened opened = link->session.open(copy);
     if (opened.verdict == Session::Verdict::kFresh && opened.text[0] == kSignalChannel) {
+      if (!parts_.paths.dials().admit_ticket(*link)) return;
       return dialler.on_ticket(parts_.context.now, address_of(*link), opened.text.subspan(1));
     }
   }

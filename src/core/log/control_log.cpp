@@ -1,6 +1,5 @@
 #include "core/log/control_log.h"
 
-#include <stdexcept>
 #include <utility>
 
 namespace lanternhall {
@@ -21,69 +20,49 @@ Time next_turn(Time after) {
 }  // namespace
 
 ControlLog::ControlLog(Context& context, Transport& transport, const StoredState& stored)
-    : replica_(context, transport, stored),
-      follower_(replica_, fetcher_, transfers_),
-      joiner_(replica_, guests_) {
+    : replica_(context, transport, stored) {
   replica_.keeper.wall_clock = [this] { return replica_.wall_clock(); };
   if (!failure().empty()) return;
-  if (stored.snapshot.covers > 0 && !restore(stored.snapshot)) {
+  if (stored.snapshot.covers > 0 && !applier_.restore(stored.snapshot)) {
     Ledger::has_later_rules(stored.snapshot, transport)
         ? replica_.store.note_later_rules()
         : replica_.store.note_damage("its snapshot cannot be read");
     return;
   }
-  replica_.keeper.objects = [this](const Seat& candidate, uint32_t supporters) {
-    if (guests().shuns(replica_.id()) || is_being_kicked()) return false;
-    if (leader()) return leader()->objects_to(candidate, supporters);
-    return replica_.store.is_kept() || keeper_election_.is_about_to_win();
+  replica_.keeper.objects = [this](const RunId& candidate, uint32_t supporters) {
+    return leadership_.objects_to(candidate, supporters);
   };
   alarm_.no_later_than(context.now);
-  publish();
-}
-
-void ControlLog::start() {
-  role_.become(Role::Following{});
-  LogStore& store = replica_.store;
-
-  const PeerConfig& config = replica_.context.config;
-  if (!config.creates_call || store.last() > 0) return;
-  store.set_vote(store.term() + 1, replica_.id());
-  // This entry binds the folder to the call, so that a later run creates it if this one cannot.
-  Entry first{.kind = EntryKind::kCouncil,
-              .seating = {.council = with({}, kKeepersSeat), .policy = config.council}};
-  if (config.deed != DeedId::kNone) {
-    first.rules = rules_of(Release{});  // earlier rules' snapshots have no room for it
-    first.deed = {config.owner.value_or(replica_.transport.self().key), replica_.id()};
-    first.call = record_of(config);
-  }
-  store.append(store.term(), encode(first));
-  store.hurry();
-}
-
-template <class... Bodies>
-bool ControlLog::receive_any(const Contact& from, Reader& in) {
-  const auto type = in.fixed<MessageType>();
-  return ((type == Bodies::kType && (receive<Bodies>(from, in), true)) || ...);
+  view_.publish();
 }
 
 void ControlLog::on_message(const Contact& from, Reader& body) {
   if (role_.is_starting()) settle();
-  if (stopped()) return;
+  if (role_.is_stopped()) return;
   if (keeper_election_.suspects(from.id)) return settle();
-  if (!receive_any<Distances, Append, AppendReply, Suspicion, Ballot, Vote, Knock, Directions,
-                   TurnedAway, Submit, Fetch, News, SnapshotPart, Errand, Unmuted, SignedOrders,
-                   OrdersHeld, SignedLine, Witness, Deferral, Canvass, Holdings, Salvage, Closing,
-                   LinesHeld>(from, body))
-    body.fail();
+  const Incoming in{from, body.fixed<MessageType>(), body};
+  const bool is_known =
+      route<Append, AppendReply, Suspicion, Ballot, Vote, Distances>(in, leadership_) ||
+      route<News, Fetch, SnapshotPart, Canvass, Holdings, Salvage>(in, exchange_) ||
+      route<Knock, Testimony, Directions, TurnedAway>(in, knocks_) ||
+      route<Submit, Deferral, Errand, SignedOrders, OrdersHeld, SignedLine, LinesHeld>(in,
+                                                                                       requests_) ||
+      route<Unmuted>(in, applier_) || route<Closing>(in, exit_);
+  if (!is_known) body.fail();
+}
+
+template <class... Bodies>
+bool ControlLog::route(const Incoming& in, auto& part) {
+  return ((in.type == Bodies::kType && (receive<Bodies>(in.from, in.body, part), true)) || ...);
 }
 
 template <class Body>
-void ControlLog::receive(const Contact& from, Reader& in) {
+void ControlLog::receive(const Contact& from, Reader& in, auto& part) {
   const auto body = read_as<Body>(in);
   const HistoryId history = in.varint();
   if (in.ok() && !heeds(history, Body::kType)) return;
-  if (!in.ok() || !handle(from, body)) in.fail();
-  if (leader() && replica_.transport.is_large_call() && !replica_.has_seat(from.id))
+  if (!in.ok() || !part.handle(from, body)) in.fail();
+  if (role_.leader() && replica_.transport.is_large_call() && !replica_.has_seat(from.id))
     return alarm_.no_later_than(next_turn(replica_.now()));
   settle();
 }
@@ -105,93 +84,51 @@ bool ControlLog::heeds(HistoryId history, MessageType type) {
   return true;
 }
 
-bool ControlLog::handle(const Contact& from, const Append& append) {
-  if (!well_formed(append.entries, append.previous.term, append.term)) return false;
-  // A host of another term compares the two logs only when it admits this run, so its entries must
-  // wait until then.
-  if (const auto end = keeper_election_.forks().unchecked_end();
-      end && append.incarnation == 0 && end->tag != tag_of(append.term, from.boot)) {
-    return handle(from, Directions{append.term, from.id});
-  }
-  adopt_term(append.term);
-  if (append.term < replica_.store.term()) {
-    follower_.rebuff(from.id);
-    return true;
-  }
-  if (leader()) return false;
-  election_.on_leader_heard();
-  follower_.on_append({from.id, from.boot}, append);
-  const Duration age = append.majority_age + from.round_trip + from.lateness;
-  if (append.begun) replica_.freshness.on_host_word(append.commit, replica_.now() - age);
-  if (follower_.take_divergence()) {
-    if (!keeper_election_.forks().appeal(Verdict::kForked)) stop(Verdict::kForked);
-  } else if (append.take_over && append.previous == replica_.store.end() &&
-             replica_.attendance.fitness() < Fitness::kLeaving) {
-    replica_.store.is_kept() ? keeper_election_.stand_now() : election_.stand(append.term + 1);
-  }
-  return true;
+void ControlLog::on_other_run(const Contact& from, Reader& body) {
+  if (role_.is_stopped() || body.fixed<MessageType>() != MessageType::kKnock)
+    return tell_if_replaced(from);
+  const auto knock = read_as<Knock>(body);
+  if (!body.ok()) return;
+  knocks_.on_knock_of_other_run(from, knock);
+  settle();
 }
 
-bool ControlLog::handle(const Contact& from, const AppendReply& reply) {
-  adopt_term(reply.term);
-  event_push_.note_commit(from.id, reply.commit);
-  if (leader() && reply.term == leader()->term()) leader()->on_reply(from, reply);
-  return true;
+void ControlLog::tell_if_replaced(const Contact& run) {
+  if (!role_.is_stopped()) joiner_.tell_if_replaced(run);
 }
 
 void ControlLog::on_restart(MemberId member) {
-  if (leader()) leader()->on_restart(member);
+  if (role_.leader()) role_.leader()->on_restart(member);
   outbox_.unsaved_lines().on_restart(member);
   if (member == replica_.leader.id()) replica_.leader.suspect_after({});
   alarm_.no_later_than(replica_.now());
 }
 
-void ControlLog::on_write_done(WriteId write, bool durable) {
-  replica_.store.on_write_done(write, durable);
-  if (!stopped() && !leader()) follower_.on_write_done();
+void ControlLog::on_keeper_datagram(const Address& from, ByteView datagram) {
+  if (role_.is_stopped()) return;
+  replica_.keeper.on_datagram(from, datagram);
   settle();
 }
 
-void ControlLog::on_timer() { settle(); }
+void ControlLog::on_keeper_reconnected(const Address& server) {
+  if (role_.is_stopped() || !replica_.keeper.client()) return;
+  replica_.keeper.client()->on_reconnected(server);
+  settle();
+}
 
-// Why the request is refused at once, or empty.
-std::string_view ControlLog::objection_to(const Request& request) const {
-  if (stopped() || replica_.attendance.is_leaving()) return "this peer is no longer in the call";
-  if (replica_.context.config.relay_only) return explain(Verdict::kOnlyRelays);
-  if (request.kind == RequestKind::kReopen) return {};
-  // A peer that is cut off cannot tell which meeting the request is meant for. One that has just
-  // woken has had no chance to hear anybody, so its request waits, and is refused if its meeting
-  // turns out to have ended.
-  if (replica_.isolation.is_isolated() && replica_.attendance.has_attended() &&
-      replica_.now() - kHostIsGoneAfter >= replica_.isolation.woke_at())
-    return "you have been out of touch with the meeting for 30 seconds, so try again once you are "
-           "back";
-  // A member that lacks a deleted line can get past it only by reading from the keeper.
-  if (request.kind == RequestKind::kDeleteChat && council_policy() != CouncilPolicy::kServers)
-    return "chat can be deleted only after joining a call with `--council servers`";
-  return outbox_.objection_to(request);
+void ControlLog::on_write_done(WriteId write, bool durable) {
+  replica_.store.on_write_done(write, durable);
+  if (!role_.is_stopped() && !role_.leader()) follower_.on_write_done();
+  settle();
+}
+
+void ControlLog::on_read_done(Records records) {
+  exchange_.on_read_done(std::move(records));
+  settle();
 }
 
 void ControlLog::submit(Request request) {
-  // Lowering one's own hand needs no moderator.
-  if (request.kind == RequestKind::kLowerHand && request.target == replica_.context.config.name)
-    request.target.clear();
-  // A malformed request can be refused outright, since no earlier run's try of it can have taken
-  // effect either.
-  if (const std::string fault = fault_in(request);
-      !fault.empty() && request.kind != RequestKind::kReopen)
-    return outbox_.answers().refuse(request.id, fault);
-  const uint64_t serial = outbox_.answers().open(request);
-  if (outbox_.answers().answer_if_retry(request.id)) return;
-  if (const std::string_view why = objection_to(request); !why.empty())
-    return outbox_.answers().refuse(request.id, why);
-  if (request.kind == RequestKind::kVote) {
-    const Result<std::string> ballot = ballot_for(request, replica_);
-    if (!ballot) return outbox_.answers().refuse(request.id, ballot.why());
-    request.text = *ballot;
-  }
-  request.kind == RequestKind::kReopen ? reopen(request) : outbox_.submit(request, serial);
-  settle();
+  if (requests_.submit(std::move(request))) settle();
 }
 
 void ControlLog::hold_requests(bool holds) {
@@ -199,76 +136,37 @@ void ControlLog::hold_requests(bool holds) {
   alarm_.no_later_than(replica_.now());
 }
 
-bool ControlLog::is_voter() const { return replica_.store.council().contains(replica_.seat()); }
-
-std::optional<CouncilPolicy> ControlLog::council_policy() const {
-  const PeerConfig& config = replica_.context.config;
-  if (replica_.store.last() == 0)
-    return config.creates_call ? std::optional(config.council) : std::nullopt;
-  const Seating& seating = caught_up_ ? replica_.ledger().seating() : replica_.store.seating();
-  return seating.is_kept() ? seating.policy : CouncilPolicy::kMembers;
+void ControlLog::leave() {
+  if (exit_.leave()) settle();
 }
 
-void ControlLog::note_term(Term term) {
-  joiner_.note_term(term);
-  alarm_.no_later_than(replica_.now());
+void ControlLog::announce_closing() {
+  if (exit_.announce_closing()) settle();
 }
 
-void ControlLog::stop(Verdict cause, bool saw_departure) {
-  if (stopped()) return;
-  const bool has_left = cause == Verdict::kLeft || cause == Verdict::kMeetingOver;
-  // If the ledger says that this run has left although it never asked to, it was kicked and has
-  // been unbanned since.
-  if (has_left && !replica_.attendance.is_leaving() && caught_up_) cause = Verdict::kKicked;
-  const JoinStatus status = cause == Verdict::kKicked ? JoinStatus::kKicked
-                            : has_left                ? JoinStatus::kLeft
-                                                      : JoinStatus::kRefused;
-  const std::string_view why = explain(cause);
-  role_.become(Role::Stopped{status});
-  replica_.revision.raise();
-  // The next meeting may go on from this folder, and must have all that was applied here.
-  replica_.flush_store();
-  replica_.keeper.close();
-  for (const RequestId request : reopen_requests_)
-    replica_.context.driver.notify(Refused{request, std::string(why), true});
-  outbox_.close(why, saw_departure);
-  if (status == JoinStatus::kRefused)
-    replica_.context.driver.notify(JoinRefused{std::string(why), cause == Verdict::kForked});
-  alarm_.clear();
-  publish();
+bool ControlLog::is_voter() const { return replica_.store.council().contains(replica_.run()); }
+
+bool ControlLog::shuts_out(MemberId member) const {
+  return replica_.caught_up() && (guests_.is_unknown(member) || guests_.is_on_trial(member) ||
+                                  outbox_.waiting_orders().is_uninformed(member) ||
+                                  meeting_end_.comes_after_own_meeting(member));
 }
 
 void ControlLog::settle() {
   run_roles();
   if (const Time due = alarm_.due();
-      leader() && due != kNever && replica_.transport.is_large_call()) {
+      role_.leader() && due != kNever && replica_.transport.is_large_call()) {
     alarm_.clear();
     alarm_.no_later_than(next_turn(std::max(due, replica_.now())));
   }
   role_.check();
-  publish();
-  if (is_current() && !stopped()) outbox_.waiting_orders().report(view_.silenced_ahead);
-}
-
-void ControlLog::review_isolation() {
-  using enum Isolation::Finding;
-  const bool had_company = replica_.isolation.has_kept_company();
-  const Isolation::Finding finding = replica_.isolation.review();
-  if (finding == kNothing || stopped()) return;
-  if (finding == kSlept || (finding == kBegan && replica_.attendance.has_attended()))
-    replica_.context.driver.notify(MicrophoneMuted{});
-  const bool has_led = leader() != nullptr;
-  if (has_led) step_down();
-  // After a break, what the keeper last said is out of date, so the connection is closed. But a
-  // peer that was only busy with a long read keeps it.
-  const keeper::Client* client = replica_.keeper.client();
-  const bool was_away = finding == kSlept || (client && !client->in_touch());
-  if (has_led || (had_company && was_away)) replica_.keeper.close();
-  on_left_over();
+  view_.publish();
+  if (replica_.attendance.is_current() && !role_.is_stopped())
+    outbox_.waiting_orders().report(view().silenced_ahead);
 }
 
 void ControlLog::run_roles() {
-  if (role_.is_starting()) start();
+  if (role_.is_starting()) leadership_.start();
   if (alarm_.due() < replica_.now() - kOverslept) {
     joiner_.on_woken();
     replica_.freshness.on_woken();
@@ -278,82 +176,51 @@ void ControlLog::run_roles() {
   alarm_.clear();
   // This must come before any heartbeat or ballot, which would make the keeper believe that the
   // last meeting is still going on.
-  review_isolation();
-  poll_departure();
+  meeting_end_.review_isolation();
+  exit_.poll();
   Alarm unused;
   replica_.keeper.poll(unused);
-  if (replica_.keeper.has_read_later_rules()) return stop(Verdict::kOutdated);
-  if (leader()) leader()->replication().advance_commit();
-  apply_committed();
-  if (stopped()) return;
+  if (replica_.keeper.has_read_later_rules()) return exit_.stop(Verdict::kOutdated);
+  if (role_.leader()) role_.leader()->replication().advance_commit();
+  applier_.apply_committed();
+  if (role_.is_stopped()) return;
   poll_roles();
-  if (!stopped()) replica_.freshness.review(replica_.isolation.has_kept_company(), alarm_);
-  if (!stopped()) deliver();
-  if (stopped()) return;
-  if (const auto read = replica_.older_entries.next_read()) fetch_server_.read_for_self(*read);
+  if (!role_.is_stopped()) replica_.freshness.review(replica_.isolation.has_kept_company(), alarm_);
+  if (!role_.is_stopped()) exchange_.poll();
+  if (role_.is_stopped()) return;
+  exchange_.read_older_entries();
   replica_.keeper.poll(alarm_);
   replica_.poll_store(alarm_);
-  if (is_current()) outbox_.waiting_orders().review();
-  answer_reopening();
-  reporter_.report_changes(caught_up_, shows_roster());
-  const bool prepared = transfer_prepared();
-  if (std::exchange(was_prepared_, prepared) != prepared) replica_.revision.raise();
+  if (replica_.attendance.is_current()) outbox_.waiting_orders().review();
+  reopen_requests_.poll();
+  reporter_.report_changes(role_.shows_roster());
+  tree_commands_.review_preparation();
 }
 
 void ControlLog::poll_roles() {
-  if (leader()) follow_keeper();
-  if (!leader()) follow_keepers_door();
-  if (!stopped() && leaves_hosting_to_others()) {
-    keeper_election_.give_up_reading();
-  } else if (!stopped() && !leader()) {
-    poll_elections();
-  }
-  if (stopped()) return;
+  if (role_.leader()) leadership_.follow_keeper();
+  if (!role_.leader()) doorstep_.follow_keepers_door();
+  leadership_.poll_elections();
+  if (role_.is_stopped()) return;
   joiner_.join_only_after(keeper_election_.forks().unchecked_end());
   guests_.doubt_hearsay(keeper_election_.holds_out());
-  if (!leader()) {
+  if (!role_.leader()) {
     joiner_.poll(alarm_);
     reentry_.poll(alarm_);
     follower_.poll(alarm_);
     distances_.poll(alarm_);
   }
-  if (caught_up_) reentry_.tell_neighbours(alarm_);
-  write_owed_transfer();
-  outbox_.poll(is_current(), alarm_);
-  if (is_current()) {
+  if (replica_.caught_up()) reentry_.tell_neighbours(alarm_);
+  tree_commands_.write_owed_transfer();
+  outbox_.poll(replica_.attendance.is_current(), alarm_);
+  if (replica_.attendance.is_current()) {
     guests_.shun(outbox_.waiting_orders().shunned());
     keeper_election_.shun(outbox_.waiting_orders().shunned());
   }
-  if (leader()) outbox_.store_carried_orders(alarm_);
-  farewells_.poll(leader());
-  if (leader()) knock_at_own_door();
-  if (leader()) {
-    if (is_signing_off()) leader()->hand_over_now();
-    if (!leader()->poll(alarm_) || replica_.transport.budget().deaf) {
-      step_down();
-      alarm_.no_later_than(replica_.now());
-    }
-  }
-}
-
-void ControlLog::poll_elections() {
-  boundary_.review();
-  if (std::optional<Mandate> mandate =
-          election_.poll(alarm_, keeper_election_.members().lets_folders_vote())) {
-    keeper_election_.on_elected_by_members();
-    return lead(*mandate);
-  }
-  keeper_election_.members().want_vote_for(election_.wants_keeper_for());
-  if (fetcher_.stuck() && replica_.attendance.has_attended())
-    keeper_election_.catch_up(fetcher_.has_asked_everyone());
-  if (replica_.freshness.is_in_doubt() && replica_.freshness.is_behind_keeper() &&
-      !replica_.leader.is_heard())
-    keeper_election_.catch_up();
-  const KeeperElection::Outcome outcome = keeper_election_.poll(alarm_);
-  if (const auto* vote = std::get_if<KeepersVote>(&outcome))
-    election_.on_keepers_vote(vote->term, vote->as_of);
-  if (const auto* mandate = std::get_if<Mandate>(&outcome)) lead(*mandate);
-  if (const auto* verdict = std::get_if<Verdict>(&outcome)) stop(*verdict);
+  if (role_.leader()) outbox_.store_carried_orders(alarm_);
+  exit_.farewells().poll(role_.leader());
+  if (role_.leader()) knocks_.knock_at_own_door();
+  if (role_.leader()) leadership_.poll_leader();
 }
 
 }  // namespace lanternhall

@@ -3,7 +3,7 @@
 namespace lanternhall::control {
 namespace {
 
-Bytes packed_leave(const Seat& run, uint64_t number) {
+Bytes packed_leave(const RunId& run, uint64_t number) {
   std::array<uint8_t, kEntriesBudget> buffer;
   Writer out(buffer);
   out.blob(encode(Entry{.kind = EntryKind::kLeave, .author = run, .number = number}));
@@ -25,9 +25,9 @@ void Farewells::send_to_all(const auto& message) {
 // The leave has no number, since this peer does not know which of its requests the log will have
 // taken.
 void Farewells::say() {
-  const Bytes leave = packed_leave(replica_.seat(), 0);
+  const Bytes leave = packed_leave(replica_.run(), 0);
   send_to_all(Submit{replica_.commit(), leave, true});
-  if (replica_.ledger().present(replica_.seat()) && have_all_others_gone())
+  if (replica_.ledger().present(replica_.run()) && have_all_others_gone())
     replica_.store.note_all_left_at(replica_.ledger().applied());
 }
 
@@ -47,18 +47,18 @@ bool Farewells::have_all_others_gone() const {
 }
 
 void Farewells::say_closing() {
-  // There is no time to wait for an answer, so a second copy stands in for a repeat.
+  // There is no time to wait for an answer, so a second copy takes the place of a repeat.
   for (int copy = 0; copy < 2; ++copy) send_to_all(Closing{});
-  on_closing(replica_.seat());
+  on_closing(replica_.run());
 }
 
 void Farewells::on_submit(const Contact& from, const Submit& submit) {
   const std::optional<Entry> first = decode(Reader(submit.requests).blob());
-  const Seat run{from.id, from.boot};
+  const RunId run{from.id, from.boot};
   if (first && first->kind == EntryKind::kLeave && first->author == run) keep(run, false);
 }
 
-void Farewells::keep(const Seat& run, bool may_reload) {
+void Farewells::keep(const RunId& run, bool may_reload) {
   const auto kept = kept_.find(run.member);
   const bool has_room = kept == kept_.end()
                             ? kept_.size() < kMaxMembers
@@ -74,7 +74,7 @@ void Farewells::poll(Leader* leader) {
   });
   if (!leader) return;
   for (const auto& [member, farewell] : kept_) {
-    const Seat run{member, farewell.boot};
+    const RunId run{member, farewell.boot};
     if (!replica_.ledger().present(run)) continue;
     if (farewell.may_reload) {
       leader->on_goodbye(run);

@@ -17,7 +17,7 @@ class Farewells {
   // Tells everyone that this run ends now. If it is the last, its folder keeps that for the next.
   void say();
   void say_closing();
-  void on_closing(const Seat& run) { keep(run, true); }
+  void on_closing(const RunId& run) { keep(run, true); }
   void on_submit(const Contact& from, const Submit& submit);
   // The member has left for good, and is not just reloading.
   bool has(MemberId member) const {
@@ -35,7 +35,7 @@ class Farewells {
 
   bool have_all_others_gone() const;
   void send_to_all(const auto& message);
-  void keep(const Seat& run, bool may_reload);
+  void keep(const RunId& run, bool may_reload);
 
   Replica& replica_;
   std::map<MemberId, Farewell> kept_;

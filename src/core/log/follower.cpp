@@ -10,7 +10,7 @@ constexpr Duration kWayDownTheTree = 200ms;
 
 }  // namespace
 
-void Follower::on_append(const Seat& leader, const Append& append) {
+void Follower::on_append(const RunId& leader, const Append& append) {
   const MemberId from = leader.member;
   if (term_ != append.term) {
     term_ = append.term;
@@ -128,7 +128,7 @@ bool Follower::take_or_keep(const LogEnd& previous, ByteView entries) {
 // not would look like an old copy.
 Position Follower::stored() const {
   const LogStore& store = replica_.store;
-  if (!store.durable_tenants().include(replica_.seat().boot)) return 0;
+  if (!store.durable_tenants().include(replica_.run().boot)) return 0;
   return std::min(matched_, store.durable());
 }
 

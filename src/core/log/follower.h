@@ -15,7 +15,7 @@ class Follower {
       : replica_(replica), fetcher_(fetcher), transfers_(transfers) {}
 
   // The message's term must be the current one, and its entries well formed.
-  void on_append(const Seat& leader, const Append& append);
+  void on_append(const RunId& leader, const Append& append);
   void on_write_done();
   // Tells the leader at once if this member's fitness changes. A resting member keeps asking until
   // the leader releases it.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/base/log_ids.h"
+#include "core/boundary/reason.h"
 #include "core/link/transport.h"
 
 // These two interfaces are all that the tree and the status may ask of the log. Whatever they only
@@ -79,9 +80,9 @@ class HostTrouble {
   virtual ~HostTrouble() = default;
 
   // Meaningful only when CallView::hosted_at is long ago.
-  virtual std::string why_no_host() const = 0;
+  virtual Reason why_no_host() const = 0;
   // Empty unless this peer can tell whom or what the call waits for.
-  virtual std::string awaited() const = 0;
+  virtual Reason awaited() const = 0;
   // The call is waiting because its keeper has lost events, or has another key.
   virtual bool needs_reopening() const = 0;
   // The absent members whom this peer's `reopen` waits for.

@@ -73,7 +73,7 @@ bool Leader::on_submit(const Contact& from, const Submit& submit) {
   return handing_over() || admission_.on_submit(from, submit);
 }
 
-void Leader::on_visit(const Seat& run, const Visit& visit) {
+void Leader::on_visit(const RunId& run, const Visit& visit) {
   if (!handing_over()) admission_.on_visit(run, visit);
 }
 
@@ -120,7 +120,7 @@ Time Leader::last_in_touch() {
   return std::ranges::max(replication_.members(), {}, &Progress::last_heard).last_heard;
 }
 
-bool Leader::objects_to(const Seat& candidate, uint32_t supporters) {
+bool Leader::objects_to(const RunId& candidate, uint32_t supporters) {
   const bool is_successor = handing_over() && candidate.member == successor_;
   // The count of those who follow must be as fresh as that of the candidate's support.
   for (Progress& member : replication_.members()) {
@@ -132,13 +132,10 @@ bool Leader::objects_to(const Seat& candidate, uint32_t supporters) {
 
 // Whether this host stays in office against a candidate. Parts of a call that cannot reach each
 // other may all reach the keeper. The largest part gets the host, and a moderator breaks a tie.
-bool Leader::outranks(const Seat& candidate, uint32_t supporters) {
+bool Leader::outranks(const RunId& candidate, uint32_t supporters) {
   if (!replica_.store.is_kept()) return true;
-  const auto moderates = [this](MemberId member) {
-    const Account* account = replica_.ledger().account(member);
-    return account && account->member.appointed();
-  };
-  if (moderates(candidate.member) && !moderates(replica_.id())) ++supporters;
+  const Ledger& ledger = replica_.ledger();
+  if (moderates(candidate.member, ledger) && !moderates(replica_.id(), ledger)) ++supporters;
   if (!replica_.host.is_self()) return true;
   const size_t followers = this->followers();
   // The meeting is over and nobody follows this host, so it gives way to a candidate that would
@@ -199,9 +196,9 @@ bool Leader::poll(Alarm& alarm) {
   forgive_own_absence();
   review_minority();
   const bool must_rejoin = !replica_.ledger().in_session() && !replica_.attendance.is_leaving();
-  if (!replica_.host.is_self() && replica_.ledger().present(replica_.seat()) && !must_rejoin &&
+  if (!replica_.host.is_self() && replica_.ledger().present(replica_.run()) && !must_rejoin &&
       replication_.established() && replica_.ledger().applied() >= recorded_through_) {
-    replica_.host.begin_hosting(replica_.seat(), replica_.store.term());
+    replica_.host.begin_hosting(replica_.run(), replica_.store.term());
     replication_.announce(voter_changes_.succession());
   }
   if (replica_.host.is_self())

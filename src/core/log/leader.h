@@ -25,8 +25,8 @@ class Leader {
   bool take_carried(const Entry& order) {
     return !handing_over() && admission_.take_carried(order);
   }
-  void on_visit(const Seat& run, const Visit& visit);
-  void on_goodbye(const Seat& run) {
+  void on_visit(const RunId& run, const Visit& visit);
+  void on_goodbye(const RunId& run) {
     if (!handing_over()) admission_.on_goodbye(run);
   }
   void begin_meeting() { admission_.begin_meeting(); }
@@ -36,7 +36,7 @@ class Leader {
   bool poll(Alarm& alarm);
   void on_stepping_down();
   // Whether this leader objects to being replaced. The keeper asks before it votes for a candidate.
-  bool objects_to(const Seat& candidate, uint32_t supporters);
+  bool objects_to(const RunId& candidate, uint32_t supporters);
   // Whether a quorum of the council has confirmed this leader since it was first asked.
   bool is_confirmed_by_council();
 
@@ -52,7 +52,7 @@ class Leader {
   bool handing_over() const { return resume_at_ != kNever; }
 
  private:
-  bool outranks(const Seat& candidate, uint32_t supporters);
+  bool outranks(const RunId& candidate, uint32_t supporters);
   bool follows(const Progress& member) const;
   size_t followers() const;
   void enter_minority();

@@ -18,14 +18,14 @@ void Outbox::submit(const Request& request, uint64_t serial) {
   }
 }
 
-std::string_view Outbox::objection_to(const Request& request) const {
-  if (has_text(request.kind) && !has_room_for_chat()) return kNoRoomForChat;
+Reason Outbox::objection_to(const Request& request) const {
+  if (has_text(request.kind) && !has_room_for_chat()) return no_room_for_chat();
   // The deletion would spare the unsaved lines, though the moderator meant them too.
   if (request.kind == RequestKind::kDeleteChat &&
       (unsaved_lines_.any_of_members() || requests_.has_text()))
-    return "some lines are not yet saved, so delete the chat once they are";
+    return plainly("some lines are not yet saved, so delete the chat once they are");
   if ((is_order(draft(request).kind) ? orders_.size() : requests_.size()) >= kMostWaitingRequests)
-    return "too many requests are waiting for an answer";
+    return plainly("too many requests are waiting for an answer");
   return {};
 }
 
@@ -36,13 +36,13 @@ bool Outbox::has_room_for_chat() const {
 
 // Requests that are already signed or numbered may be on their way to the host, so they keep
 // waiting.
-void Outbox::refuse_queued(std::string_view why) {
+void Outbox::refuse_queued(const Reason& why) {
   orders_.refuse_unsigned(why);
   requests_.refuse_unnumbered(why);
   answers_.give_up_on_keeper(why);
 }
 
-void Outbox::close(std::string_view why, bool saw_departure) {
+void Outbox::close(const Reason& why, bool saw_departure) {
   requests_.close(why, saw_departure);
   orders_.close(why, saw_departure);
   answers_.give_up_on_keeper(why);
@@ -58,7 +58,7 @@ void Outbox::on_applied(const Entry& entry, const Outcome& outcome) {
 // A member's requests wait while the host holds an unsaved order that must be stored first. That is
 // an order from an earlier run of the member, which would lapse at this run's first request, or a
 // kick of the member itself.
-bool Outbox::must_wait(const Seat& run, const Submit& submit) const {
+bool Outbox::must_wait(const RunId& run, const Submit& submit) const {
   if (unsaved_orders_.all().empty()) return false;
   const std::optional<Entry> first = decode(Reader(submit.requests).blob());
   if (first && is_order(first->kind) && waiting_orders_.kicks(run.member)) return true;
@@ -135,7 +135,7 @@ void Outbox::store_carried_orders(Alarm& alarm) {
 
 void Outbox::offer(const Submit& submit, const OfferTimer& timer) {
   if (role_.leader()) {
-    if (!must_wait(replica_.seat(), submit))
+    if (!must_wait(replica_.run(), submit))
       role_.leader()->on_submit(replica_.transport.self(), submit);
     return;
   }

@@ -25,14 +25,14 @@ class Outbox {
   Outbox(Replica& replica, const Role& role, const Follower& follower)
       : replica_(replica), role_(role), follower_(follower) {}
 
-  // Why the request cannot be queued, or an empty string if it can.
-  std::string_view objection_to(const Request& request) const;
+  // Why the request cannot be queued, or an empty reason if it can.
+  Reason objection_to(const Request& request) const;
   // `serial` is from Answers::open().
   void submit(const Request& request, uint64_t serial);
   // Refuses whatever cannot be on its way to a host yet.
-  void refuse_queued(std::string_view why);
+  void refuse_queued(const Reason& why);
   // Answers every request, since this peer has stopped.
-  void close(std::string_view why, bool saw_departure);
+  void close(const Reason& why, bool saw_departure);
   // Must be called after the application has been told of the entry.
   void on_applied(const Entry& entry, const Outcome& outcome);
   // `is_current`: the ledger shows the call as it is now.
@@ -40,7 +40,7 @@ class Outbox {
 
   // Only the host calls these two.
   void store_carried_orders(Alarm& alarm);
-  bool must_wait(const Seat& run, const Submit& submit) const;
+  bool must_wait(const RunId& run, const Submit& submit) const;
 
   Answers& answers() { return answers_; }
   RequestQueue& requests() { return requests_; }

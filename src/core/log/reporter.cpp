@@ -51,10 +51,10 @@ void Reporter::report_meeting() {
 }
 
 // A ledger that is catching up may have a member under a former name. A run has only one.
-bool Reporter::knows_name_of_host(bool caught_up) const {
+bool Reporter::knows_name_of_host() const {
   const Succession run = replica_.ledger().succession_of(replica_.host.id(), replica_.host.run());
   return run == Succession::kPresent ? replica_.attendance.has_joined()
-                                     : run == Succession::kReplaced && caught_up;
+                                     : run == Succession::kReplaced && replica_.caught_up();
 }
 
 void Reporter::report_host(MemberId member, Term term) {
@@ -82,18 +82,17 @@ void Reporter::on_transfer_applied(const Entry& record) {
   report_host(record.targets[0], term);
 }
 
-void Reporter::report_changes(bool caught_up, bool shows_roster) {
-  if (!may_vote_ && caught_up) {
-    const Seat* seat = seat_of(replica_.ledger().council(), replica_.id());
-    may_vote_ = !seat || *seat == replica_.seat();
+void Reporter::report_changes(bool shows_roster) {
+  if (!may_vote_ && replica_.caught_up()) {
+    const RunId* seat = seat_of(replica_.ledger().council(), replica_.id());
+    may_vote_ = !seat || *seat == replica_.run();
     if (may_vote_) replica_.context.driver.trace({.kind = TraceKind::kMayVote});
   }
-  if (reported_term_ != replica_.host.term() && knows_name_of_host(caught_up) &&
-      !awaits_earlier_host())
+  if (reported_term_ != replica_.host.term() && knows_name_of_host() && !awaits_earlier_host())
     report_host(replica_.host.id(), replica_.host.term());
   const uint64_t revision = replica_.revision.number();
   if (!shows_roster || std::exchange(reported_revision_, revision) == revision) return;
-  if (caught_up) {
+  if (replica_.caught_up()) {
     report_invite();
     report_moderators();
   }

@@ -11,9 +11,7 @@ class Reporter {
  public:
   explicit Reporter(Replica& replica) : replica_(replica) {}
 
-  // `caught_up` says that this run has applied its own join. Before that, the ledger shows the
-  // past.
-  void report_changes(bool caught_up, bool shows_roster);
+  void report_changes(bool shows_roster);
   // Reports which history the next events belong to, unless that has already been reported.
   void report_history();
   bool has_reported_history() const { return history_of_next_event() == reported_history_; }
@@ -25,7 +23,7 @@ class Reporter {
 
  private:
   HistoryId history_of_next_event() const;
-  bool knows_name_of_host(bool caught_up) const;
+  bool knows_name_of_host() const;
   bool awaits_earlier_host() const;
   void report_host(MemberId member, Term term);
   void report_invite();

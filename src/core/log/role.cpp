@@ -24,6 +24,17 @@ void Role::become(State next) {
   check();
 }
 
+void Role::adopt_term(Term term) {
+  if (term <= replica_.store.term()) return;
+  if (leader()) step_down();
+  replica_.raise_term(term);
+}
+
+void Role::step_down() {
+  leader()->on_stepping_down();
+  become(Role::Following{});
+}
+
 void Role::check() const {
   const LogStore& store = replica_.store;
   LANTERNHALL_REQUIRE(replica_.ledger().applied() <= replica_.commit());
@@ -37,6 +48,18 @@ void Role::check() const {
   } else {
     LANTERNHALL_REQUIRE(!replica_.host.is_self());
   }
+}
+
+// A newcomer or a restarted peer passes through old rosters while it catches up, and must not show
+// them.
+bool Role::shows_roster() const {
+  return replica_.attendance.is_current() ||
+         (last_led_ != 0 && replica_.ledger().account(replica_.id()));
+}
+
+const Roster& Role::roster() const {
+  static const Roster kNobodyYet;
+  return shows_roster() ? replica_.ledger().roster() : kNobodyYet;
 }
 
 JoinStatus Role::join_status() const {

@@ -31,6 +31,9 @@ class Role {
   explicit Role(Replica& replica) : replica_(replica) {}
 
   void become(State next);
+  // Steps down if the term is later than this peer's.
+  void adopt_term(Term term);
+  void step_down();
   // Aborts unless the replica satisfies this role's invariants. They must hold between any two
   // inputs.
   void check() const;
@@ -42,8 +45,10 @@ class Role {
     const auto* leading = std::get_if<Leading>(&state_);
     return leading ? leading->leader.get() : nullptr;
   }
-  bool has_led() const { return last_led_ != 0; }
   JoinStatus join_status() const;
+  bool shows_roster() const;
+  // Empty unless shows_roster().
+  const Roster& roster() const;
 
  private:
   Replica& replica_;

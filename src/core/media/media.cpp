@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "core/flow/delay_meter.h"
 #include "core/media/store/cursors.h"
 
 namespace lanternhall {
@@ -35,15 +36,23 @@ uint32_t with_repair(uint32_t kbps, double loss, bool layered) {
   return static_cast<uint32_t>(kbps * (1 + kRepairPerLoss * excess) + copies * kAudioCopiesKbps);
 }
 
-// The stated age includes half a round trip, whichever direction the queue is in. So that half is
-// replaced by the delay that was measured in this direction alone.
-Duration time_to_root(const Contact& sender, Duration stated_age) {
-  const Duration held = std::clamp(stated_age - sender.round_trip / 2, {}, media::kPlayable);
-  // The round trip follows a queue slowly, but one far beyond it is two clocks drifting apart.
-  const Duration queue =
-      std::min(sender.rise + sender.queue, sender.round_trip + 4 * sender.round_trip_spread);
-  return held + std::min(sender.least_round_trip / 2, media::kLongestTrip) +
-         std::max(sender.lateness, queue);
+// How long the sender's newest datagram was on its way. Only its receiver can tell in which
+// direction a queue stands, so packets state their age as they leave, and this is added.
+Duration time_under_way(const Contact& sender) {
+  constexpr Duration kLongestDistance = 1200ms;
+  const Duration least = sender.least_round_trip;  // is not known of a relayed path
+  // A queue that does not show in the round trip is two clocks drifting apart.
+  const Duration waited =
+      std::max(sender.lateness, std::min(sender.rise + sender.queue, sender.round_trip - least));
+  // Such a path was first measured behind a queue, which may well be on the way back.
+  if ((least != Duration{} ? least : sender.round_trip) > kLongestDistance)
+    return media::kLongestTrip + waited;
+  // Half a round trip includes the usual jitter, so it is the better measure unless a queue stands.
+  const Duration both_ways = sender.round_trip / 2 + sender.lateness;
+  const Duration one_way = least / 2 + waited;
+  const bool queues_here = one_way >= both_ways + flow::kStandingQueue;
+  const bool queues_there = least != Duration{} && both_ways >= one_way + flow::kStandingQueue;
+  return queues_here || queues_there ? one_way : both_ways;
 }
 
 }  // namespace
@@ -98,12 +107,11 @@ void Media::on_upload(const Contact& sender, Reader& body, Onward onward) {
   const auto header = body.fixed<media::HopHeader>();
   if (!body.ok()) return;
   intake_.on_upload(from, header, onward != Onward::kNothing);
-  const Time arrival = context_.now - sender.lateness;
+  const Time sent = context_.now - time_under_way(sender);
   const bool gathers = may_be_packed(sender);
   if (gathers) outlet_.gather();
   while (body.remaining() > 0) {
-    media::Entry entry = media::read_entry(body, arrival);
-    entry.time_to_root = time_to_root(sender, arrival - entry.packet.born);
+    const media::Entry entry = media::read_entry(body, sent);
     if (body.ok() && entry.stream.speaker != from) intake_.note_guest(from);
     const bool video = entry.stream.kind == MediaKind::kVideo;
     const bool passes_on = onward == Onward::kAll || (video && onward == Onward::kVideo);
@@ -127,12 +135,12 @@ void Media::on_feed(const Contact& parent, Reader& body, Time arrived) {
   const auto header = body.fixed<media::HopHeader>();
   if (!body.ok()) return;
   intake_.on_feed(header, arrived);
-  const Time arrival = arrived - parent.lateness;
+  const Time sent = arrived - time_under_way(parent);
   call_rate_.adopt(header.status);
   const bool gathers = may_be_packed(parent);
   if (gathers) outlet_.gather();
   while (body.remaining() > 0) {
-    const media::Entry entry = media::read_entry(body, arrival);
+    const media::Entry entry = media::read_entry(body, sent);
     if (body.ok()) relay_.on_entry(entry, Stage::kReleased);
     if (body.ok() && entry.stream.kind == MediaKind::kAudio) note_audio_age(entry, arrived);
   }
@@ -152,7 +160,7 @@ void Media::note_audio_age(const media::Entry& entry, Time arrived) {
     if (slot == nullptr) return;
     born = slot->born;
   } else if (media::is_talk(entry.packet.audio_level)) {
-    late_speech_.on_heard(entry.time_to_root);
+    late_speech_.on_heard({arrived - born, entry.stream.speaker});
   }
   audio_age_.note(context_.now, entry.stream.speaker, arrived - born);
 }

@@ -38,7 +38,6 @@ class Media {
   // The peer's Place has another root or backup, or it may now originate or no longer.
   void on_root_changed();
   void doubt_root(bool in_doubt) { uploads_.doubt_root(in_doubt); }
-  void link_to_hub(MemberId hub) { uploads_.link_to_hub(hub); }
   // Repairs are asked of the new parent from now on, including the holes that the last one left.
   void on_parent_changed();
   void on_timer();

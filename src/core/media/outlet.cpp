@@ -281,11 +281,11 @@ bool Outlet::send(Hop& hop, std::optional<Priority> waiting) {
   if (waiting) hop.sender.write_first(*waiting, message);
   if (waiting == Priority::kAudio && backlog_since_ == kNever &&
       hop.sender.has_waiting(Priority::kVideo)) {
-    const bool has_seat =
+    const bool has_place =
         hop.packs ? !hop.video_waits && !stalled_ &&
                         transport_.clear_at(hop.sender.to(), Priority::kVideo) <= context_.now
                   : lingers_until(hop) > context_.now;
-    if (has_seat) hop.sender.write_more(Priority::kVideo, message);
+    if (has_place) hop.sender.write_more(Priority::kVideo, message);
   }
   transport_.send(hop.sender.to(), message);
   return true;

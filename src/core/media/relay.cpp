@@ -63,8 +63,6 @@ void Relay::on_entry(const Entry& entry, Stage stage, bool onward) {
   Stream* stream = open_stream(entry.stream, stage);
   if (stream == nullptr) return;
   if (stage == Stage::kHeld) stream->passed_up = onward;
-  if (stage == Stage::kReleased || context_.place.is_root)
-    stream->time_to_root = entry.time_to_root;
   if (entry.mute_ack.mutes_obeyed > stream->mute_ack.mutes_obeyed)
     stream->mute_ack = entry.mute_ack;
   // A standby's pulse carries a speaker's own packet, which tells it as much as an echo does.
@@ -144,9 +142,9 @@ void Relay::release_returned(Stream& stream, const Stream::Slot& slot) {
 
 void Relay::on_held(Stream& stream, const Stream::Slot& slot) {
   const MemberId speaker = stream.name().speaker;
-  const bool seated = !stream.is_video() && choice_.hear(context_.now, speaker, slot.audio_level);
+  const bool chosen = !stream.is_video() && choice_.hear(context_.now, speaker, slot.audio_level);
   if (!stream.is_video()) switchboard_.hear(speaker, slot.audio_level);
-  if (backlog_ || seated || !context_.place.may_originate) {
+  if (backlog_ || chosen || !context_.place.may_originate) {
     backlog_ = true;
     originate_backlog();
   } else if (choice_.admits(stream.name())) {
@@ -212,7 +210,6 @@ void Relay::originate_now(Stream& stream, const Stream::Slot& slot) {
                          .term = context_.place.epoch.term,
                          .epoch = context_.place.epoch});
   note_carried(stream, slot.number);
-  if (stream.name().speaker == transport_.self().id) stream.time_to_root = {};
   release(stream, slot);
 }
 

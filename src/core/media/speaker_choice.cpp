@@ -11,7 +11,7 @@ constexpr float kLoudnessFall = 0.02F;  // slow, to bridge the pauses in speech
 constexpr float kIncumbentBonusDb = 4;
 // A sender that gives no level ranks as quiet speech: above any silence, and below any talker.
 constexpr uint8_t kUnknownCountsAs = 54;
-// After this, a seat goes at once to anyone who is audible.
+// After this, a place goes at once to anyone who is audible.
 constexpr Duration kVacatesAfter = 80ms;
 constexpr Duration kSilentAfter = 500ms;
 constexpr Duration kStopped = 200ms;
@@ -24,7 +24,7 @@ int SpeakerChoice::Sender::tier(Time now) const {
 }
 
 float SpeakerChoice::Sender::rank(Time now) const {
-  return (now - last_heard > kStopped ? 0 : loudness) + (seated ? kIncumbentBonusDb : 0);
+  return (now - last_heard > kStopped ? 0 : loudness) + (chosen ? kIncumbentBonusDb : 0);
 }
 
 bool SpeakerChoice::hear(Time now, MemberId speaker, uint8_t level) {
@@ -43,33 +43,33 @@ bool SpeakerChoice::hear(Time now, MemberId speaker, uint8_t level) {
       kSilentLevel - (level == kSilentLevel ? kUnknownCountsAs : decibels_of(level)));
   const float change = heard - sender->loudness;
   sender->loudness += change * (change > 0 ? kLoudnessRise : kLoudnessFall);
-  return !sender->seated && take_seat(now, *sender) && known;
+  return !sender->chosen && take_place(now, *sender) && known;
 }
 
-bool SpeakerChoice::take_seat(Time now, Sender& sender) {
-  if (static_cast<size_t>(std::ranges::count(senders_, true, &Sender::seated)) >= kMaxSpeakers) {
+bool SpeakerChoice::take_place(Time now, Sender& sender) {
+  if (static_cast<size_t>(std::ranges::count(senders_, true, &Sender::chosen)) >= kMaxSpeakers) {
     if (sender.last_audible != now) return false;
     Sender* quietest = nullptr;
     for (Sender& other : senders_) {
       const bool idle =
           now - other.last_heard > kVacatesAfter || other.tier(now) > sender.tier(now);
-      if (other.seated && idle &&
+      if (other.chosen && idle &&
           (quietest == nullptr || std::tie(other.last_audible, other.last_talked) <
                                       std::tie(quietest->last_audible, quietest->last_talked))) {
         quietest = &other;
       }
     }
     if (quietest == nullptr) return false;
-    quietest->seated = false;
+    quietest->chosen = false;
   }
-  sender.seated = true;
+  sender.chosen = true;
   return true;
 }
 
 bool SpeakerChoice::admits(const StreamName& stream) const {
   if (stream.kind == MediaKind::kVideo) return true;
   const auto sender = std::ranges::find(senders_, stream.speaker, &Sender::id);
-  return sender != senders_.end() && sender->seated;
+  return sender != senders_.end() && sender->chosen;
 }
 
 bool SpeakerChoice::review(Time now) {
@@ -81,9 +81,9 @@ bool SpeakerChoice::review(Time now) {
   });
   bool gained = false;
   for (size_t place = 0; place < senders_.size(); ++place) {
-    const bool seated = place < kMaxSpeakers;
-    gained = gained || (seated && !senders_[place].seated);
-    senders_[place].seated = seated;
+    const bool chosen = place < kMaxSpeakers;
+    gained = gained || (chosen && !senders_[place].chosen);
+    senders_[place].chosen = chosen;
   }
   return gained;
 }

@@ -14,9 +14,9 @@ class SpeakerChoice {
  public:
   // Returns true if this packet won its speaker a place that another had.
   bool hear(Time now, MemberId speaker, uint8_t level);
-  // Video needs no seat.
+  // Video needs no place.
   bool admits(const StreamName& stream) const;
-  // Call a few times a second. True if somebody gained a seat.
+  // Call a few times a second. True if somebody gained a place.
   bool review(Time now);
 
  private:
@@ -26,14 +26,14 @@ class SpeakerChoice {
     Time last_audible = kLongAgo;
     Time last_talked = kLongAgo;
     float loudness = 0;  // dB above silence
-    bool seated = false;
+    bool chosen = false;
 
     // Lower is better: 0 if it talks, 1 if it is audible, and otherwise 2.
     int tier(Time now) const;
     float rank(Time now) const;
   };
 
-  bool take_seat(Time now, Sender& sender);
+  bool take_place(Time now, Sender& sender);
 
   std::vector<Sender> senders_;
 };

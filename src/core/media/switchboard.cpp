@@ -248,8 +248,23 @@ void Switchboard::replan() {
     notices_.post(context_.place.parent, Topic::kWish, demand_);
   }
   serve_root(upload);
+  mark_tiles();
   note_shortages(view);
   notices_.sweep();
+}
+
+// The first of the lineup stands in for a talker where nobody's audio tells.
+void Switchboard::mark_tiles() {
+  std::vector<SourceId> featured;
+  for (size_t index = 0; index < sources_.size(); ++index) {
+    const bool pinned = demand_.wants[index].pinned || upload_.shares[index].want.pinned;
+    if (index == 0 || pinned || sources_[index].is_on_stage())
+      featured.push_back(sources_[index].id);
+  }
+  for (Stream* stream : streams_.live()) {
+    stream->is_tile =
+        stream->is_layered() && std::ranges::count(featured, source_of(stream->name())) == 0;
+  }
 }
 
 void Switchboard::gather_sources(const Allowance& upload) {
@@ -314,7 +329,7 @@ void Switchboard::restate(Claim& claim, const Wish& wish, bool own_only) const {
     share.want = {source.id};
     if (!own_only || source.id.member == self()) share.want = wish.of(source);
     // The smallest size is cheap, and whoever next wants it then need not wait for the encoder.
-    // It has all its frames beside a larger size, since it stands in until that size comes.
+    // It has all its frames beside a larger size, since it substitutes until that size comes.
     if (own_only && share.want.lanes != 0) {
       const bool is_thumbnail = !source.is_on_stage() && level_of(share.want.lanes) == kLowest;
       share.want.lanes |= lanes_at(is_thumbnail ? kLowest : kSmallest);
@@ -336,7 +351,7 @@ bool Switchboard::awaits_first_order() const {
   const auto is_idle_camera = [](const Source& own) {
     return own.is(Source::kLayered) && !own.is_on_stage();
   };
-  return ordered_by_ == kNobody && has_many_others(call_) &&
+  return ordered_by_ == kNobody && (has_many_others(call_) || transport_.is_crowded()) &&
          std::ranges::all_of(own_, is_idle_camera);
 }
 

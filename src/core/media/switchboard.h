@@ -93,6 +93,7 @@ class Switchboard {
   void add_to_demand(const Claim& claim);
   void serve_root(const Allowance& upload);
   void order_from_senders();
+  void mark_tiles();
   void note_shortages(const Claim& view);
 
   Context& context_;

@@ -10,8 +10,6 @@ constexpr Duration kParentOutlived = 3 * kHeartbeatInterval;
 constexpr float kLossWorthAHedge = 0.05F;
 constexpr uint32_t kThinUplinkKbps = 400;
 constexpr uint32_t kThumbnailsInAnUplink = 8;
-constexpr Duration kTurnToDial = 250ms;
-constexpr uint64_t kTurnsToDial = 16;
 constexpr Duration kRateMemory = 1s;
 // The figure sets the room for children, so it follows only changes of this much.
 constexpr double kRateMargin = 0.2;
@@ -22,7 +20,6 @@ const Stream::Slot* Uploads::publish(Stream& stream, const Packet& packet) {
   const Stream::Slot* slot = stream.store(context_.now, packet);
   if (slot == nullptr) return nullptr;
   if (stream.is_video()) keyframes_.on_published(stream, *slot);
-  if (!stream.is_video() && is_talk(slot->audio_level)) talked_at_ = context_.now;
   stream.passed_up = true;
   send(stream, *slot);
   return slot;
@@ -48,23 +45,10 @@ void Uploads::review() {
     kbps_ = static_cast<uint32_t>(sent_.kbps());
   }
   if (kbps_ > 0) {
-    link_to_hub(context_.place.root);
-    link_to_hub(context_.place.backup);
+    transport_.need_direct(context_.place.root);
+    transport_.need_direct(context_.place.backup);
   }
   retarget();
-}
-
-// Each new connection takes a phone's processor for a good part of a second. If a whole call
-// dialled a new hub at once, all audio would wait behind that. So those who do not talk take turns.
-void Uploads::link_to_hub(MemberId hub) {
-  const Contact* contact = transport_.find(hub);
-  const bool can_wait = contact != nullptr && contact->profile.page &&
-                        contact->profile.last_resort && contact->path != Path::kDirect &&
-                        context_.place.epoch != Epoch{} && context_.now - talked_at_ > kKept;
-  const auto turn = static_cast<uint64_t>(context_.now.time_since_epoch() / kTurnToDial);
-  if (!can_wait ||
-      turn % kTurnsToDial == static_cast<uint64_t>(transport_.self().id) % kTurnsToDial)
-    transport_.need_direct(hub);
 }
 
 // Two hops that each repair their own loss beat one relayed path with twice the loss and delay.

@@ -29,8 +29,6 @@ class Uploads {
   void doubt_root(bool in_doubt);
   // Call a few times a second.
   void review();
-  // Asks for a direct link to the root or one of its heirs. Call a few times a second.
-  void link_to_hub(MemberId hub);
   // What the upload to the root takes of this peer's uplink. Keyframes, repair and larger sizes are
   // left out, since those give way to children.
   uint32_t kbps() const { return kbps_; }
@@ -54,7 +52,6 @@ class Uploads {
   std::array<MemberId, 2> targets_{};
   std::array<Onward, 2> onwards_{};
   Time last_published_ = kLongAgo;
-  Time talked_at_ = kLongAgo;
   flow::RateMeter sent_;
   Time counting_since_ = kLongAgo;
   uint32_t kbps_ = 0;

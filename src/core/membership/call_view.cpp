@@ -13,7 +13,7 @@ const Roster& CallView::roster() const {
 
 control::Position CallView::last_answer() const { return ledger ? ledger->last_answer() : 0; }
 
-bool CallView::joined_before(const control::Seat& run, MemberId member) const {
+bool CallView::joined_before(const control::RunId& run, MemberId member) const {
   const control::Account* first = ledger->present(run);
   const control::Account* second = ledger->account(member);
   return first && second && first->incarnation < second->incarnation;
@@ -29,6 +29,11 @@ std::vector<std::string> CallView::banned() const {
   return names;
 }
 
+const Member* CallView::moderator(MemberId member) const {
+  const control::Account* account = shows_roster ? ledger->moderator(member) : nullptr;
+  return account ? &account->member : nullptr;
+}
+
 bool CallView::may_share(MemberId member) const {
   return !shows_roster || ledger->may_share(member);
 }
@@ -37,7 +42,7 @@ bool CallView::is_in_audience(MemberId member) const {
   return shows_roster && !ledger->may_speak(member);
 }
 
-bool CallView::awaits_join(const control::Seat& run) const {
+bool CallView::awaits_join(const control::RunId& run) const {
   const control::Account* account = ledger->account(run.member);
   return account && account->boot != run.boot;
 }

@@ -76,12 +76,15 @@ struct CallView {
   // The names of those who are kicked.
   std::vector<std::string> banned() const;
   // That run is on the roster, and it joined before the latest join of `member`.
-  bool joined_before(const control::Seat& run, MemberId member) const;
+  bool joined_before(const control::RunId& run, MemberId member) const;
+  // A member keeps its rights while it is off the roster, as after it has been dropped. So this
+  // gives it even then. Null unless it is a moderator or the stand-in, and `shows_roster` is set.
+  const Member* moderator(MemberId member) const;
   bool may_share(MemberId member) const;
   // Speaking is limited to moderators and to guests who have the floor, and the member is neither.
   bool is_in_audience(MemberId member) const;
   // The log knows that run's member, but only by another run.
-  bool awaits_join(const control::Seat& run) const;
+  bool awaits_join(const control::RunId& run) const;
   // Muted or kicked.
   bool silences(MemberId member) const;
   // The speaker has not yet come back from an earlier meeting than the listener's, so its media is

@@ -52,8 +52,8 @@ bool JudgedOrders::is_overruled(const Entry& order) const {
   return unseen && own && unseen->value != own->value;
 }
 
-const JudgedOrders::Run* JudgedOrders::find(const Seat& seat) const {
-  const auto found = std::ranges::find(runs_, seat, &Run::seat);
+const JudgedOrders::Run* JudgedOrders::find(const RunId& id) const {
+  const auto found = std::ranges::find(runs_, id, &Run::id);
   return found == runs_.end() ? nullptr : &*found;
 }
 
@@ -69,22 +69,22 @@ bool JudgedOrders::has_lapsed(const Entry& order) const {
 
 bool JudgedOrders::is_retry(const Entry& order) const {
   return order.token != 0 && std::ranges::any_of(runs_, [&](const Run& run) {
-           return run.seat.member == order.author.member && run.seat != order.author &&
+           return run.id.member == order.author.member && run.id != order.author &&
                   std::ranges::count(run.tokens, order.token) > 0;
          });
 }
 
 // If the oldest run's record is dropped to make room, the cutoff moves past it, so that none of its
 // orders can count again.
-JudgedOrders::Run& JudgedOrders::touch(const Seat& seat, Position position) {
-  if (const auto known = std::ranges::find(runs_, seat, &Run::seat); known != runs_.end()) {
+JudgedOrders::Run& JudgedOrders::touch(const RunId& id, Position position) {
+  if (const auto known = std::ranges::find(runs_, id, &Run::id); known != runs_.end()) {
     std::rotate(known, known + 1, runs_.end());
   } else {
     if (runs_.size() == kMostRuns) {
       cutoff_ = std::max(cutoff_, runs_.front().changed_at);
       runs_.erase(runs_.begin());
     }
-    runs_.push_back({.seat = seat});
+    runs_.push_back({.id = id});
   }
   runs_.back().changed_at = std::max(runs_.back().changed_at, position);
   return runs_.back();
@@ -113,7 +113,7 @@ void JudgedOrders::cut_off(Position position) {
   decisions_.clear();
 }
 
-void JudgedOrders::cut_off(const Seat& run, Position position) {
+void JudgedOrders::cut_off(const RunId& run, Position position) {
   if (position > cutoff_) touch(run, position).cutoff = position;
 }
 
@@ -124,7 +124,7 @@ Bytes JudgedOrders::encode() const {
   Writer out(bytes);
   Encoder{out}(cutoff_, uint64_t{runs_.size()});
   for (const Run& run : runs_) {
-    Encoder{out}(run.seat, run.changed_at, run.cutoff, uint64_t{run.tokens.size()});
+    Encoder{out}(run.id, run.changed_at, run.cutoff, uint64_t{run.tokens.size()});
     for (const uint64_t number : run.last_number) out.varint(number);
     for (const uint64_t token : run.tokens) out.fixed(token);
   }
@@ -139,7 +139,7 @@ bool JudgedOrders::decode(ByteView bytes) {
   Decoder{in}(cutoff_);
   runs_.resize(in.varint_up_to(kMostRuns));
   for (Run& run : runs_) {
-    Decoder{in}(run.seat, run.changed_at, run.cutoff);
+    Decoder{in}(run.id, run.changed_at, run.cutoff);
     run.tokens.resize(in.varint_up_to(kMostSignedOrders));
     for (uint64_t& number : run.last_number) number = in.varint();
     for (uint64_t& token : run.tokens) token = in.fixed<uint64_t>();

@@ -38,7 +38,7 @@ class JudgedOrders {
   void note(const Entry& order, bool took_effect, Position position);
   // Makes the orders that were given before that position lapse, for everyone or for one run.
   void cut_off(Position position);
-  void cut_off(const Seat& run, Position position);
+  void cut_off(const RunId& run, Position position);
 
   Bytes encode() const;
   // False if the bytes are malformed.
@@ -46,7 +46,7 @@ class JudgedOrders {
 
  private:
   struct Run {
-    Seat seat;
+    RunId id;
     Position changed_at = 0;
     Position cutoff = 0;
     std::array<uint64_t, kOrderLanes> last_number{};
@@ -74,8 +74,8 @@ class JudgedOrders {
   friend bool have_same_subject(const Entry& order, const Entry& other);
   // The last decision on the order's subject, if the order's author did not know of it.
   const Decision* unseen_by(const Entry& order) const;
-  const Run* find(const Seat& seat) const;
-  Run& touch(const Seat& seat, Position position);
+  const Run* find(const RunId& id) const;
+  Run& touch(const RunId& id, Position position);
 
   std::vector<Run> runs_;            // the one that changed last comes last
   std::vector<Decision> decisions_;  // likewise

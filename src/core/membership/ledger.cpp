@@ -18,71 +18,78 @@ bool lasts_for_a_meeting(EntryKind kind) {
 }
 
 // Why someone is not let in, or may not stay.
-std::string_view explain_exclusion(Verdict verdict) {
+Reason explain_exclusion(Verdict verdict) {
   switch (verdict) {
     case Verdict::kNeedsGrant:
-      return "this meeting needs a grant. Sign in where you were invited to it";
+      return plainly("this meeting needs a grant. Sign in where you were invited to it");
     case Verdict::kBadGrant:
-      return "the grant was not signed by this call's owner";
+      return plainly("the grant was not signed by this call's owner");
     case Verdict::kGrantExpired:
-      return "the grant has expired. Sign in again";
+      return plainly("the grant has expired. Sign in again");
     case Verdict::kOtherAccount:
-      return "this device has been in the call under another account";
+      return plainly("this device has been in the call under another account");
     case Verdict::kAccountBanned:
-      return "a moderator has removed this account from the call";
+      return plainly("a moderator has removed this account from the call");
     case Verdict::kAccountPresent:
-      return "this account is in the meeting on another device. Leave there first, or wait half a "
-             "minute if that one has stopped";
+      return plainly(
+          "this account is in the meeting on another device. Leave there first, or wait half a "
+          "minute if that one has stopped");
     case Verdict::kLocked:
-      return "the meeting is locked. Ask a moderator to unlock it";
+      return {Cause::kKeptOut, "the meeting is locked. Ask a moderator to unlock it"};
     case Verdict::kLobbyFull:
-      return "the meeting's lobby is full. Try again in a few minutes";
+      return {Cause::kKeptOut, "the meeting's lobby is full. Try again in a few minutes"};
     case Verdict::kNameWaits:
-      return "the name is taken by someone else who is waiting";
+      return {Cause::kNameTaken, "the name is taken by someone else who is waiting"};
     case Verdict::kTurnedAway:
-      return "a moderator did not let you in";
+      return {Cause::kKeptOut, "a moderator did not let you in"};
     case Verdict::kBadName:
-      return "a name must be visible, and 1 to 96 bytes long";
+      return plainly("a name must be visible, and 1 to 96 bytes long");
     case Verdict::kNameTaken:
-      return "the name is taken by another member";
+      return {Cause::kNameTaken, "the name is taken by another member"};
     case Verdict::kNameKept:
-      return "the name is kept for a moderator who is away. Choose another, or use that "
-             "moderator's "
-             "link or state folder";
+      return {Cause::kNameKept,
+              "the name is kept for a moderator who is away. Choose another, or use that "
+              "moderator's link or state folder"};
     case Verdict::kMustWait:
-      return "a moderator must let you in. Try again when the meeting has begun";
+      return {Cause::kKeptOut, "a moderator must let you in. Try again when the meeting has begun"};
     case Verdict::kReplacedInvite:
-      return "the invite was replaced. Ask a member for the new one";
+      return {Cause::kInviteReplaced, "the invite was replaced. Ask a member for the new one"};
     case Verdict::kOtherName:
-      return "this identity is still in the call under another name";
+      return {Cause::kOtherName, "this identity is still in the call under another name"};
     case Verdict::kNeedsToken:
-      return "this server starts a call only with its operator's token, which was missing or wrong";
+      return plainly(
+          "this server starts a call only with its operator's token, which was missing or wrong");
     case Verdict::kCallRemoved:
-      return "the server's operator has removed this call, so start a new one";
+      return plainly("the server's operator has removed this call, so start a new one");
     case Verdict::kOtherPart:
       return "an identity either only relays or never does, so join with another name and state "
              "folder";
     case Verdict::kCallSuspended:
-      return "the server's operator has suspended this call";
+      return plainly("the server's operator has suspended this call");
     case Verdict::kOutdated:
-      return "this call needs a later release of Lanternhall. Upgrade the program, or reload the "
-             "page";
+      return plainly(
+          "this call needs a later release of Lanternhall. Upgrade the program, or reload the "
+          "page");
     case Verdict::kCallFull:
-      return "the call is full";
+      return plainly("the call is full");
     case Verdict::kKicked:
-      return "kicked from the call";
+      return {Cause::kKicked, "kicked from the call"};
     case Verdict::kLeft:
-      return "left the call";
+      return plainly("left the call");
     case Verdict::kForked:
-      return "the call has forked: it has gone on without events that are stored here. Nothing was "
-             "deleted. Join again to set those aside, and take part in the call as it is now";
+      return {
+          Cause::kForked,
+          "the call has forked: it has gone on without events that are stored here. Nothing was "
+          "deleted. Join again to set those aside, and take part in the call as it is now"};
     case Verdict::kDiskFails:
-      return "the disk of the state folder is full or hung";
+      return {Cause::kDiskFails, "the disk of the state folder is full or hung"};
     case Verdict::kReopened:
-      return "the call was reopened while you were out of touch. No chat or order was lost, so "
-             "just join again";
+      return plainly(
+          "the call was reopened while you were out of touch. No chat or order was lost, so "
+          "just join again");
     case Verdict::kStaleIncarnation:
-      return "another process has joined the call with this identity, and took its place";
+      return {Cause::kJoinedElsewhere,
+              "another process has joined the call with this identity, and took its place"};
     default:
       return "refused by the host";
   }
@@ -90,57 +97,60 @@ std::string_view explain_exclusion(Verdict verdict) {
 
 }  // namespace
 
-std::string_view explain(Verdict verdict) {
+Reason explain(Verdict verdict) {
   switch (verdict) {
     case Verdict::kNotModerator:
-      return "not a moderator";
+      return plainly("not a moderator");
     case Verdict::kBeyondStandIn:
-      return "a stand-in moderator may only mute, unmute and kick guests, lower their hands and "
-             "answer the lobby";
+      return plainly(
+          "a stand-in moderator may only mute, unmute and kick guests, lower their hands and "
+          "answer the lobby");
     case Verdict::kBadSignature:
-      return "the order's signature is wrong";
+      return plainly("the order's signature is wrong");
     case Verdict::kNoSuchMember:
-      return "no such member";
+      return plainly("no such member");
     case Verdict::kNamePassedOn:
-      return "that member has been renamed, or has left and someone else has taken the name since";
+      return plainly(
+          "that member has been renamed, or has left and someone else has taken the name since");
     case Verdict::kOwnKick:
-      return "moderators cannot kick themselves";
+      return plainly("moderators cannot kick themselves");
     case Verdict::kOwnerStays:
-      return "the call's owner cannot be kicked or demoted";
+      return plainly("the call's owner cannot be kicked or demoted");
     case Verdict::kBeyondGrant:
-      return "a grant does not give that right, which needs the owner or a promoted moderator";
+      return plainly(
+          "a grant does not give that right, which needs the owner or a promoted moderator");
     case Verdict::kOnlyOwner:
-      return "only the call's owner may do that";
+      return plainly("only the call's owner may do that");
     case Verdict::kNoOwner:
-      return "that needs a call that was started with release 0.6 or later";
+      return plainly("that needs a call that was started with release 0.6 or later");
     case Verdict::kIsGuest:
-      return "that member is no moderator";
+      return plainly("that member is no moderator");
     case Verdict::kOnlyModeratorsRecord:
-      return "only moderators may record just now";
+      return plainly("only moderators may record just now");
     case Verdict::kVoteIsOpen:
-      return "another vote is still open";
+      return plainly("another vote is still open");
     case Verdict::kNoVote:
-      return "that vote is not open";
+      return plainly("that vote is not open");
     case Verdict::kMayNotVote:
-      return "you have voted already, or came after the vote was opened";
+      return plainly("you have voted already, or came after the vote was opened");
     case Verdict::kMalformed:
-      return "the request is malformed, or wrongly signed";
+      return plainly("the request is malformed, or wrongly signed");
     case Verdict::kOverruled:
-      return "another moderator ordered otherwise while this order waited";
+      return plainly("another moderator ordered otherwise while this order waited");
     case Verdict::kOwnMute:
-      return "only another moderator can lift this mute";
+      return plainly("only another moderator can lift this mute");
     case Verdict::kNotBanned:
-      return "nobody of that name is banned";
+      return plainly("nobody of that name is banned");
     case Verdict::kOnlyModeratorsChat:
-      return "only moderators may chat just now";
+      return plainly("only moderators may chat just now");
     case Verdict::kNotWaiting:
-      return "nobody of that name is waiting";
+      return plainly("nobody of that name is waiting");
     case Verdict::kOnlyRelays:
-      return "a member that only relays has no say in the meeting";
+      return plainly("a member that only relays has no say in the meeting");
     case Verdict::kMeetingOver:
-      return "the meeting has ended";
+      return {Cause::kMeetingEnded, "the meeting has ended"};
     case Verdict::kRepeated:
-      return "it has taken effect before";
+      return plainly("it has taken effect before");
     default:
       return explain_exclusion(verdict);
   }
@@ -151,18 +161,18 @@ const Account* Ledger::account(MemberId member) const {
   return found == accounts_.end() ? nullptr : &found->second;
 }
 
-const Account* Ledger::present(const Seat& run) const {
+const Account* Ledger::present(const RunId& run) const {
   const Account* found = account(run.member);
   const bool in_call = found && found->presence == Presence::kPresent && found->boot == run.boot;
   return in_call ? found : nullptr;
 }
 
-const ReplacedRun* Ledger::replaced(const Seat& run) const {
+const ReplacedRun* Ledger::replaced(const RunId& run) const {
   const auto found = std::ranges::find(replaced_, run, &ReplacedRun::run);
   return found == replaced_.end() ? nullptr : &*found;
 }
 
-const RefusedRun* Ledger::refused(const Seat& run) const {
+const RefusedRun* Ledger::refused(const RunId& run) const {
   const auto found = std::ranges::find(refused_, run, &RefusedRun::run);
   return found == refused_.end() ? nullptr : &*found;
 }
@@ -452,7 +462,6 @@ Outcome Ledger::apply_join(const Entry& join) {
   joined.presence = Presence::kPresent;
   publish(joined);
   if (!restarted) {
-    joined.arrived = applied_;
     outcome.event = next_event(EventKind::kJoin, joined);
   } else if (recorded && rules_ > Rules::kFirst) {
     outcome.event = next_event(EventKind::kRecording, joined);
@@ -476,7 +485,7 @@ void Ledger::rename(Account& account, std::string_view name) {
 }
 
 void Ledger::begin_run(Account& account, BootId boot) {
-  const Seat run{account.member.id, boot};
+  const RunId run{account.member.id, boot};
   std::erase_if(replaced_, [&](const ReplacedRun& each) { return each.run == run; });
   if (account.incarnation != 0) {
     if (replaced_.size() == kMostReplacedRuns) replaced_.erase(replaced_.begin());

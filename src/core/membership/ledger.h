@@ -78,7 +78,7 @@ enum class Verdict : uint8_t {
   kDiskFails,
 };
 
-std::string_view explain(Verdict verdict);
+Reason explain(Verdict verdict);
 
 enum class Presence : uint8_t { kPresent, kLeft, kExpired, kKicked };
 
@@ -98,9 +98,8 @@ struct Account {
   Position incarnation = 0;
   uint64_t last_request = 0;
   Presence presence = Presence::kPresent;
-  uint64_t lines = 0;        // how many lines of chat that run has written
-  Position reads_after = 0;  // where the meeting that first admitted it began
-  Position arrived = 0;      // on the roster, last. Not in snapshots, so no verdict rests on it
+  uint64_t lines = 0;             // how many lines of chat that run has written
+  Position reads_after = 0;       // where the meeting that first admitted it began
   Position microphone_muted = 0;  // where that run was last told to switch its microphone off
   uint64_t demoted_ms = 0;        // only a grant that was issued later makes it a moderator
 
@@ -136,13 +135,13 @@ struct Holder {
 
 // A run whose place a later join of its member has taken.
 struct ReplacedRun {
-  Seat run;
+  RunId run;
   uint64_t last_request = 0;
 };
 
 // A run that a host has turned away.
 struct RefusedRun {
-  Seat run;
+  RunId run;
   Verdict why = Verdict::kAccepted;
 };
 
@@ -193,7 +192,7 @@ class Ledger {
   Position meeting_began() const { return meeting_began_; }
   Position meeting_ended() const { return meeting_ended_; }
   // The meeting that this run last joined is over.
-  bool is_left_over(const Seat& run) const;
+  bool is_left_over(const RunId& run) const;
   // The member went silent, or was removed at the end of a meeting, without saying goodbye. The
   // orders of that time still stand.
   bool owes_goodbye(MemberId member) const { return owe_goodbye_.contains(member); }
@@ -246,13 +245,13 @@ class Ledger {
   const std::optional<voting::Vote>& vote() const { return vote_; }
   std::span<const Warrant> warrants() const { return warrants_.all(); }
   // The account, if this very run of the member is in the call.
-  const Account* present(const Seat& run) const;
+  const Account* present(const RunId& run) const;
   // Knows only the latest replaced runs, and none from before a snapshot, so no verdict may depend
   // on it.
-  const ReplacedRun* replaced(const Seat& run) const;
+  const ReplacedRun* replaced(const RunId& run) const;
   std::span<const ReplacedRun> replaced_runs() const { return replaced_; }
   // This is as incomplete as replaced().
-  const RefusedRun* refused(const Seat& run) const;
+  const RefusedRun* refused(const RunId& run) const;
   // This is as incomplete as replaced(). Media names a run by the low half of its boot id.
   Succession succession_of(MemberId member, uint32_t run) const;
   // Where the member's latest run was last muted or its meeting ended, or 0. Not in older
@@ -371,7 +370,7 @@ class Ledger {
   void end_meeting_if_empty(bool person_has_gone = false);
   void suspend_limits();
   void resume_limits(const Account& account);
-  Outcome apply_goodbye(const Seat& run);
+  Outcome apply_goodbye(const RunId& run);
   Outcome apply_next_meeting();
   void apply_rejoin(Account& account, const Rejoin& rejoin);
   Outcome apply_end_of_mute(MemberId member);

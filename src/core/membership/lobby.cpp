@@ -44,13 +44,13 @@ const Visitor* Lobby::find(std::string_view name, Stage stage) const {
   return nullptr;
 }
 
-bool Lobby::may_enter(const Seat& run, std::string_view name) const {
+bool Lobby::may_enter(const RunId& run, std::string_view name) const {
   const Visitor* namesake = waiting(name);
   if (namesake && namesake->name == name && namesake->run.member != run.member) return false;
   return !is_admitted(run.member) && !is_turned_away(run) && (waiting(run.member) || !is_full());
 }
 
-bool Lobby::is_turned_away(const Seat& run) const {
+bool Lobby::is_turned_away(const RunId& run) const {
   const Visitor* visitor = find(run.member, Stage::kTurnedAway);
   return visitor && visitor->run == run;
 }
@@ -60,7 +60,7 @@ bool Lobby::is_full() const {
                                 kLobbyLimit);
 }
 
-void Lobby::enter(const Seat& run, std::string_view name, bool is_silent) {
+void Lobby::enter(const RunId& run, std::string_view name, bool is_silent) {
   if (!may_enter(run, name)) return;
   const auto known = std::ranges::find(visitors_, run.member, id_of);
   if (waiting(run.member)) {
@@ -71,7 +71,7 @@ void Lobby::enter(const Seat& run, std::string_view name, bool is_silent) {
   }
 }
 
-void Lobby::give_up(const Seat& run) {
+void Lobby::give_up(const RunId& run) {
   std::erase_if(visitors_, [&](const Visitor& one) {
     return one.run == run && one.stage != Stage::kTurnedAway;
   });

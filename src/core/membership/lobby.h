@@ -15,7 +15,7 @@ inline constexpr size_t kLobbyLimit = 100;
 struct Visitor {
   enum class Stage : uint8_t { kWaiting, kAdmitted, kTurnedAway };
 
-  Seat run;
+  RunId run;
   std::string name;  // until it is turned away
   Stage stage = Stage::kWaiting;
   bool is_silent = false;
@@ -36,14 +36,14 @@ class Lobby {
   const Visitor* expected(std::string_view name) const;
   const Visitor* admitted(MemberId member) const { return find(member, Visitor::Stage::kAdmitted); }
   bool is_admitted(MemberId member) const { return admitted(member) != nullptr; }
-  bool is_turned_away(const Seat& run) const;
+  bool is_turned_away(const RunId& run) const;
   bool is_full() const;
-  bool may_enter(const Seat& run, std::string_view name) const;
+  bool may_enter(const RunId& run, std::string_view name) const;
 
   // A visitor who is already waiting keeps its place, even if it has restarted.
-  void enter(const Seat& run, std::string_view name, bool is_silent);
+  void enter(const RunId& run, std::string_view name, bool is_silent);
   // The visitor gives up its place in the lobby, or its admission.
-  void give_up(const Seat& run);
+  void give_up(const RunId& run);
   void answer(MemberId member, Visitor::Stage answer);
   // Removes everyone who is waiting. Admissions and refusals stay.
   void end_waiting();

@@ -13,7 +13,7 @@
 
 namespace lanternhall::control {
 
-bool Ledger::is_left_over(const Seat& run) const {
+bool Ledger::is_left_over(const RunId& run) const {
   const Account* found = account(run.member);
   return found && found->boot == run.boot && found->incarnation < meeting_ended_;
 }
@@ -68,7 +68,7 @@ void Ledger::end_meeting_if_empty(bool person_has_gone) {
   if (rules_ >= Rules::kThird && owe_goodbye_.empty()) end_orders();
 }
 
-Outcome Ledger::apply_goodbye(const Seat& run) {
+Outcome Ledger::apply_goodbye(const RunId& run) {
   if (!present(run)) return {Verdict::kOutOfTurn};
   said_goodbye_.insert(run.member);
   owe_goodbye_.erase(run.member);

@@ -15,7 +15,7 @@ struct PresentRun {
 // Accepts the run that the ledger lists. It also accepts a later run of a member who has not said
 // goodbye, since that member may have restarted while no join could be stored. A run proves that it
 // is later by having applied the listed run's join, which a replaced run never claims.
-inline std::optional<PresentRun> present_run(const Ledger& ledger, const Seat& run,
+inline std::optional<PresentRun> present_run(const Ledger& ledger, const RunId& run,
                                              Position had_applied) {
   if (const Account* listed = ledger.present(run)) return PresentRun{listed, listed->lines};
   const Account* account = ledger.account(run.member);

@@ -258,11 +258,15 @@ void Links::on_piece(Link& link, Reader& body) {
     gossip_.on_cards(link, message);
     accept_listed();
   } else if (kind == Kind::kTicket) {
-    carrier_->on_ticket(link, message.rest());
+    on_ticket(link, message.rest());
   } else {
     message.fail();
   }
   if (!message.ok()) body.fail();
+}
+
+void Links::on_ticket(Link& link, ByteView ticket) {
+  if (paths_.dials().admit_ticket(link)) carrier_->on_ticket(link, ticket);
 }
 
 void Links::on_bundle(Link& link, const Route& route, const Session::Opened& opened, Reader& body) {
@@ -307,6 +311,8 @@ void Links::on_link_message(Link& link, const Route& route, const Session::Opene
     card_changes_.on_changes(link, body);
   } else if (kind == Kind::kChangesWanted) {
     card_changes_.on_wanted(link, body);
+  } else if (kind == Kind::kStranded) {
+    finder_.usher().on_stranded();
   } else if (kind == Kind::kClose) {
     if (link.route.direct()) paths_.on_closed(link);
   } else if (kind == Kind::kBans) {
@@ -314,7 +320,7 @@ void Links::on_link_message(Link& link, const Route& route, const Session::Opene
   } else if (kind == Kind::kBansConfirmed) {
     bans_.on_confirmed(link, body);
   } else if (kind == Kind::kTicket) {
-    carrier_->on_ticket(link, body.rest());
+    on_ticket(link, body.rest());
   } else if (kind == Kind::kPiece) {
     on_piece(link, body);
   } else if (kind == Kind::kBundle) {
@@ -345,6 +351,9 @@ void Links::on_probe(Link& link, const Route& route, const Session::Opened& open
   if (!body.ok()) return;
   if (opened.advance > 0) link.demand.there = note.needs_direct;
   directory_.on_members_told(note.members);
+  const bool had_queue = directory_.has_queue();
+  directory_.on_crowd_told(note.crowd);
+  if (directory_.has_queue() && !had_queue) review_due_ = context_.now;
   if (probe.details) directory_.update(link, *probe.details);
   const bool current = accept(link, paths_.asked_at(probe));
   if (current) note_heard(link, route, opened.advance, true);
@@ -510,6 +519,7 @@ void Links::review() {
                                          : now + (alone_ ? kSoundOutAfter : kSoundOutEvery);
   if (unheard_since_move && !alone_)
     review_due_ = std::min(review_due_, moved_at_ + kAloneAfterMove);
+  if (directory_.is_crowded()) review_due_ = std::min(review_due_, now + kSoundOutEvery);
 }
 
 void Links::review_carrier() {
@@ -538,7 +548,7 @@ void Links::on_network_changed() {
   on_moved();
 }
 
-std::string_view Links::trouble() const {
+Reason Links::trouble() const {
   if (context_.now - last_heard_ < kTroubleAfter) return {};
   return finder_.why_alone(was_answered_ && last_heard_ > moved_at_, carrier_->trouble());
 }
@@ -569,9 +579,7 @@ void Links::need_direct(MemberId member) {
 // An anchor passes on what newcomers have for the host. A crowd leaves the hubs alone, and its
 // members then link to them one after another. Each link costs a saver a megabyte an hour.
 bool Links::must_link_to_hub(MemberId hub) const {
-  constexpr Duration kBetweenLinks = 50ms;
-  const auto turn = static_cast<int>(static_cast<uint64_t>(self().id) % directory_.members());
-  const bool waits = directory_.is_sparse() && directory_.is_crowded(kBetweenLinks * turn);
+  const bool waits = directory_.is_sparse() && directory_.waits_for_crowd();
   if (context_.saves_data() && !finder_.is_anchor()) return false;
   if ((!directory_.routes_along_tree() && !waits) || finder_.is_anchor()) return true;
   const Contact* contact = find(hub);

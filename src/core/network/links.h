@@ -40,7 +40,7 @@ class Links final : public Transport {
   void set_host(MemberId host) { finder_.set_host(host); }
 
   // Why no member can be reached, in words for a user. Empty if some member can.
-  std::string_view trouble() const;
+  Reason trouble() const;
   const link::Directory& directory() const { return directory_; }
 
   bool send(MemberId to, const Message& message) override;
@@ -89,6 +89,7 @@ class Links final : public Transport {
   void on_message(Link& link, const Route& route, const Session::Opened& opened, Channel channel,
                   Reader& body);
   void on_piece(Link& link, Reader& body);
+  void on_ticket(Link& link, ByteView ticket);
   void on_bundle(Link& link, const Route& route, const Session::Opened& opened, Reader& body);
   void on_link_message(Link& link, const Route& route, const Session::Opened& opened, Reader& body);
   void on_probe(Link& link, const Route& route, const Session::Opened& opened, Reader& body);

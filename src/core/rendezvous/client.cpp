@@ -115,7 +115,7 @@ void RendezvousClient::on_identity_changed() {
   }
 }
 
-// The call's id picks where in the list its holders start. The next server stands in for one that
+// The call's id picks where in the list its holders start. The next server replaces one that
 // fails, which is still tried so that it refills when it is back.
 void RendezvousClient::plan() {
   deadline_ = kNever;
@@ -249,7 +249,9 @@ bool RendezvousClient::on_reply(size_t position, const rendezvous::Reply& reply)
   server.lost_at = kNever;
   wants_address_ = false;
   if (std::exchange(server.full, reply.full) != reply.full && reply.full) {
-    context_->driver.warn("a rendezvous is full, so nobody can join through it until it has room");
+    context_->driver.warn(
+        {Cause::kServerFull,
+         "a rendezvous is full, so nobody can join through it until it has room"});
   }
   const bool new_cookie = std::exchange(server.cookie, reply.cookie) != reply.cookie;
   if (new_cookie) server.signature.reset();

@@ -60,6 +60,7 @@ class RendezvousClient {
   Time heard_at() const { return heard_at_; }  // from any server
   // Since when servers have answered without a break, or kNever.
   Time answered_since() const;
+  Time seeking_since() const { return seeking_since_; }
   Time asked_at(size_t server) const { return servers_[server].asked_at; }
 
  private:

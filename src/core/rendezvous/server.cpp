@@ -19,9 +19,9 @@ constexpr Duration kIntroductionBurst = 2s;
 // Claims that come this seldom are accepted unchecked. Checking a signature costs more than all the
 // rest of a join, and so few claims crowd nobody out.
 constexpr Duration kUncheckedSpacing = 200ms;
-// A server that comes back, or stands in, gets a whole fleet's anchors within seconds. Each shard
-// checks their signatures at this pace, and sooner only for a room that somebody is waiting to
-// enter.
+// A server that comes back, or replaces one, gets a whole fleet's anchors within seconds. Each
+// shard checks their signatures at this pace, and sooner only for a room that somebody is waiting
+// to enter.
 constexpr Duration kCheckSpacing = 1ms;
 constexpr Duration kCheckBurst = 2s;
 // Each request removes up to this many expired calls. It is more than one, so that they are removed

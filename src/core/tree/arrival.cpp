@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kAskEvery = 150ms;
 constexpr int kTurnsOfGuidance = 4;
+constexpr Duration kUshersAnswerWithin = 250ms;
+constexpr Duration kRootAnswersWithin = 1s;
 
 // The time that one proposed parent has to feed this peer, and that the root has to answer. A page
 // is slower to connect.
@@ -17,21 +19,21 @@ Duration turn(const Transport& transport) {
 }  // namespace
 
 void Arrival::on(MemberId from, const Referral& referral) {
-  if (referral.seat == kNobody || referral.seat == failed_) return;
+  if (referral.adopter == kNobody || referral.adopter == failed_) return;
   const Time now = around_.now();
   guide_ = from;
   guided_since_ = std::min(guided_since_, now);
   answered_at_ = now;
-  if (std::exchange(seat_, referral.seat) == referral.seat) return;
-  seat_fails_at_ = now + turn(around_.transport);
+  if (std::exchange(adopter_, referral.adopter) == referral.adopter) return;
+  adopter_fails_at_ = now + turn(around_.transport);
   next_ask_ = now + 2 * kAskEvery;
   around_.run_soon();
 }
 
 void Arrival::on_failed(MemberId candidate) {
-  if (candidate != seat_) return;
-  failed_ = std::exchange(seat_, kNobody);
-  seat_fails_at_ = kNever;
+  if (candidate != adopter_) return;
+  failed_ = std::exchange(adopter_, kNobody);
+  adopter_fails_at_ = kNever;
   next_ask_ = around_.now();
 }
 
@@ -41,24 +43,42 @@ bool Arrival::is_guided() const {
          now - guided_since_ < kTurnsOfGuidance * turn(around_.transport);
 }
 
+bool Arrival::has_ushers() const {
+  return around_.transport.self().profile.page && around_.transport.is_crowded() &&
+         guide_ == kNobody;
+}
+
+bool Arrival::waits_for_ushers(bool hopes) {
+  const Time now = around_.now();
+  if (hopes || hoped_at_ == kNever) hoped_at_ = now;
+  // The rendezvous lists other ushers by now, and the way to the root may lead through a full one.
+  if (now - hoped_at_ >= kUshersAnswerWithin) around_.transport.seek_members();
+  if (now - hoped_at_ >= kUshersAnswerWithin && now >= next_ask_ &&
+      around_.call.likely_host != kNobody) {
+    around_.send(around_.call.likely_host, ReferralAsk{});
+    next_ask_ = now + 2 * kAskEvery;
+  }
+  return now - hoped_at_ < kRootAnswersWithin;
+}
+
 MemberId Arrival::tick() {
   const Time now = around_.now();
-  const bool is_met = around_.path_to(seat_) == Path::kDirect;
+  const bool is_met = around_.path_to(adopter_) == Path::kDirect;
   // The root may have proposed a parent that this peer cannot reach, since it may not have known
   // this peer's kind of NAT.
-  const Contact* contact = around_.transport.find(seat_);
+  const Contact* contact = around_.transport.find(adopter_);
   if (!is_met && contact != nullptr &&
       !can_meet(contact->profile, around_.transport.self().profile))
-    on_failed(seat_);
-  if (is_met && !around_.call.is_present()) seat_fails_at_ = now + turn(around_.transport);
-  if (now >= seat_fails_at_) on_failed(seat_);
+    on_failed(adopter_);
+  if (is_met && !around_.call.is_present()) adopter_fails_at_ = now + turn(around_.transport);
+  if (now >= adopter_fails_at_) on_failed(adopter_);
   if (now >= next_ask_) {
-    around_.send(guide_, SeatAsk{failed_});
-    next_ask_ = now + (seat_ != kNobody ? 2 : 1) * kAskEvery;
+    around_.send(guide_, ReferralAsk{failed_});
+    next_ask_ = now + (adopter_ != kNobody ? 2 : 1) * kAskEvery;
   }
-  around_.transport.need_direct(seat_);
+  around_.transport.need_direct(adopter_);
   around_.alarm.no_later_than(now + kHeartbeatInterval);
-  return is_met ? seat_ : kNobody;
+  return is_met ? adopter_ : kNobody;
 }
 
 }  // namespace lanternhall::tree

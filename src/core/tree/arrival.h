@@ -15,17 +15,22 @@ class Arrival {
   void on_failed(MemberId candidate);
   // False until the root has answered, and false again if its referrals lead nowhere.
   bool is_guided() const;
+  bool has_ushers() const;
+  // Asks the root and the rendezvous once no usher has given hope for a while. False once that has
+  // not helped either.
+  bool waits_for_ushers(bool hopes);
   // The member to ask now, or kNobody.
   MemberId tick();
 
  private:
   Surroundings& around_;
   MemberId guide_ = kNobody;
-  MemberId seat_ = kNobody;
+  MemberId adopter_ = kNobody;
   MemberId failed_ = kNobody;
   Time guided_since_ = kNever;
   Time answered_at_ = kLongAgo;
-  Time seat_fails_at_ = kNever;
+  Time adopter_fails_at_ = kNever;
+  Time hoped_at_ = kNever;
   Time next_ask_ = kLongAgo;
 };
 

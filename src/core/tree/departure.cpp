@@ -43,7 +43,7 @@ bool Departure::emptied() const {
   });
 }
 
-MemberId Departure::own_seat() const {
+MemberId Departure::own_adopter() const {
   if (!exit_ || !exit_->plan) return kNobody;
   const std::vector<PlannedMove>& moves = exit_->plan->moves;
   const auto own = std::ranges::find(moves, around_.self(), &PlannedMove::child);

@@ -26,7 +26,7 @@ class Departure {
   // For a root: every child that the plan moves has gone.
   bool emptied() const;
   // For a root: the parent that it should take itself, or kNobody.
-  MemberId own_seat() const;
+  MemberId own_adopter() const;
 
   // The survey's map, corrected by what this peer knows better: its own edges, and who has left.
   TreeMap present_map() const;

@@ -193,9 +193,9 @@ void Handoff::on_member_gone(MemberId member) {
   if (member == upstream_.parent()) upstream_.drop_parent();
 }
 
-bool Handoff::admit(MemberId from, const FeedHeader& header, bool stands_in) {
+bool Handoff::admit(MemberId from, const FeedHeader& header, bool bridges) {
   const bool active = from == upstream_.parent() && header.generation == upstream_.generation();
-  if (!active && !try_swap(from, header, stands_in)) return false;
+  if (!active && !try_swap(from, header, bridges)) return false;
   const Epoch& epoch = header.position.label.epoch;
   if (epoch < upstream_.epoch()) {
     ++around_.context.counters.stale_dropped;
@@ -209,7 +209,7 @@ bool Handoff::admit(MemberId from, const FeedHeader& header, bool stands_in) {
   return true;
 }
 
-bool Handoff::try_swap(MemberId from, const FeedHeader& header, bool stands_in) {
+bool Handoff::try_swap(MemberId from, const FeedHeader& header, bool bridges) {
   Attempt* attempt = find(from, header.generation);
   if (attempt == nullptr) {
     reject_stale(from, header.generation);
@@ -222,8 +222,8 @@ bool Handoff::try_swap(MemberId from, const FeedHeader& header, bool stands_in) 
     return false;
   }
   const Label& label = header.position.label;
-  const bool is_feasible = stands_in ? upstream_.may_follow_stand_in(label)
-                                     : label.better_than(upstream_.position().label);
+  const bool is_feasible =
+      bridges ? upstream_.may_follow_bridge(label) : label.better_than(upstream_.position().label);
   if (attempt->phase != Attempt::Phase::kCommitting || !is_feasible) {
     // A candidate that opens the slot at once sends no grant, so its feed counts as its answer even
     // while this peer's old feed is still ahead.
@@ -356,12 +356,12 @@ bool Handoff::admit(MemberId from, const Pulse& pulse) {
     }
     return false;
   }
-  const bool helps = pulse.stands_in ? upstream_.parent() == upstream_.root()
-                                     : header.position.leads(upstream_.position(), kRescueLead);
+  const bool helps = pulse.bridges ? upstream_.parent() == upstream_.root()
+                                   : header.position.leads(upstream_.position(), kRescueLead);
   if (pulse.audio.empty() || !helps || around_.now() < swap_due(pulse)) return false;
   Attempt claim = *attempt;
   claim.position = upstream_.position();
-  if (!admit(from, header, pulse.stands_in)) return false;
+  if (!admit(from, header, pulse.bridges)) return false;
   claim_ = claim;
   return true;
 }
@@ -370,7 +370,7 @@ bool Handoff::admit(MemberId from, const Pulse& pulse) {
 // one's silence.
 Time Handoff::swap_due(const Pulse& pulse) const {
   if (upstream_.parent() == kNobody) return kLongAgo;
-  if (pulse.stands_in) {
+  if (pulse.bridges) {
     const Time soonest = upstream_.lossy() ? kLongAgo : upstream_.heard_at() + kAlwaysBorne;
     return std::max(upstream_.gives_root_up_at(), soonest);
   }

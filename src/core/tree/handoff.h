@@ -48,7 +48,7 @@ class HandoffListener {
   // `refusal` is set if the candidate said no.
   virtual void on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal) = 0;
   // The parent has ended the edge, and names another parent that the map may not show yet.
-  virtual void on_sent_away(MemberId parent, MemberId seat) = 0;
+  virtual void on_sent_away(MemberId parent, MemberId adopter) = 0;
 };
 
 // The child's side of a handoff, and the fence on arriving media.
@@ -80,7 +80,7 @@ class Handoff {
   void on_member_gone(MemberId member);
 
   // Whether the datagram's media may be used. This may first swap to its sender as the new parent.
-  bool admit(MemberId from, const FeedHeader& header, bool stands_in = false);
+  bool admit(MemberId from, const FeedHeader& header, bool bridges = false);
   // The same for a standby's audio. The swap does not wait for an answer to the claim, which is
   // then repeated until the feed comes.
   bool admit(MemberId from, const Pulse& pulse);
@@ -112,7 +112,7 @@ class Handoff {
   void send_commit(Attempt& attempt);
   void send_page(const Attempt& attempt, ByteView cursors, Page page);
   Duration resend_interval(const Attempt& attempt) const;
-  bool try_swap(MemberId from, const FeedHeader& header, bool stands_in);
+  bool try_swap(MemberId from, const FeedHeader& header, bool bridges);
   void swap(const Attempt& winner);
   void answer_stale(MemberId from, const Release& release);
   void reject_stale(MemberId from, Generation generation);

@@ -218,9 +218,9 @@ struct Pulse {
   uint32_t ask = 0;  // the latest request that the standby has granted
   ByteView audio;    // what has come since the last pulse
   // The sender is the backup and misses the root, so the audio is straight from the speakers.
-  bool stands_in = false;
+  bool bridges = false;
   static void fields(auto& self, auto& codec) {
-    codec(self.header, self.ask, self.stands_in);
+    codec(self.header, self.ask, self.bridges);
     codec.rest(self.audio);
   }
 };
@@ -366,12 +366,12 @@ struct MapChanges {
 
 // From the root of a large call to a newcomer: this member has room for it.
 struct Referral {
-  MemberId seat = kNobody;
-  static void fields(auto& self, auto& codec) { codec(self.seat); }
+  MemberId adopter = kNobody;
+  static void fields(auto& self, auto& codec) { codec(self.adopter); }
 };
 
 // The newcomer still needs a referral. `failed` names the last one if that did not work.
-struct SeatAsk {
+struct ReferralAsk {
   MemberId failed = kNobody;
   static void fields(auto& self, auto& codec) { codec(self.failed); }
 };
@@ -405,7 +405,7 @@ struct Dismiss {
 
 // The route of a request that goes up the tree. A refusal takes the same route back.
 struct Detour {
-  control::Seat asker;
+  control::RunId asker;
   ShortList<MemberId, 17> way;  // the members that have passed it on, ending with the host
   static void fields(auto& self, auto& codec) { codec(self.asker, self.way); }
 };
@@ -454,7 +454,7 @@ using TreeMessage =
     std::variant<Prepare, Grant, Refusal, Probe, ProbeEcho, Commit, Rescue, Release, Renew, Report,
                  MapUpdate, Advice, TransferAsk, TransferRefusal, Hail, HailReply, Dismiss, Reserve,
                  Pulse, Proclaim, Crown, Stranded, Accuse, Booking, CrownRefusal, MapChanges,
-                 Referral, SeatAsk, Summons, Linked, Nudge>;
+                 Referral, ReferralAsk, Summons, Linked, Nudge>;
 
 ByteView probe_padding();
 

@@ -42,45 +42,45 @@ void Referrals::on(MemberId from, const Hail& hail) {
   const auto known = std::ranges::find(promised_, from, &Promised::child);
   const bool is_answered =
       known != promised_.end() && around_.now() - known->at < kArrivesWithin / 3;
-  if (hail.position.label.epoch == Epoch{} && !is_answered) on(from, SeatAsk{});
+  if (hail.position.label.epoch == Epoch{} && !is_answered) on(from, ReferralAsk{});
 }
 
-void Referrals::on(MemberId from, const SeatAsk& ask) {
+void Referrals::on(MemberId from, const ReferralAsk& ask) {
   if (!upstream_.is_root()) return;
-  if (!around_.transport.is_large_call() &&
+  if (!around_.transport.is_large_call() && !around_.transport.is_crowded() &&
       std::ranges::count(promised_, from, &Promised::child) == 0 &&
       !is_crowded(around_.transport, survey_)) {
     return;
   }
-  const MemberId seat = seat_for(from, ask.failed);
-  if (seat == kNobody) return;
+  const MemberId adopter = adopter_for(from, ask.failed);
+  if (adopter == kNobody) return;
   // With each other's cards they can connect even if no member relays between them.
-  around_.transport.introduce(seat, from);
-  around_.transport.introduce(from, seat);
-  around_.send(from, Referral{seat});
+  around_.transport.introduce(adopter, from);
+  around_.transport.introduce(from, adopter);
+  around_.send(from, Referral{adopter});
 }
 
 // A hundred newcomers may ask before the map shows the first of them, so the root counts the slots
 // that it has promised.
-MemberId Referrals::seat_for(MemberId newcomer, MemberId failed) {
+MemberId Referrals::adopter_for(MemberId newcomer, MemberId failed) {
   const Time now = around_.now();
   std::erase_if(promised_, [&](const Promised& old) {
-    return now - old.at >= kArrivesWithin || (old.child == newcomer && old.seat == failed);
+    return now - old.at >= kArrivesWithin || (old.child == newcomer && old.adopter == failed);
   });
   if (const auto known = std::ranges::find(promised_, newcomer, &Promised::child);
       known != promised_.end()) {
     known->at = now;
-    return known->seat;
+    return known->adopter;
   }
   if (now - map_read_at_ >= kMapServesFor || map_->index_of(newcomer) == TreeMap::kNone) read_map();
   TreeMap& map = *map_;
   const int node = map.index_of(newcomer);
   if (node == TreeMap::kNone) return kNobody;
-  const int seat = plan_arrival(map, node, map.index_of(failed));
-  if (seat == TreeMap::kNone) return kNobody;
-  map.reserve(std::array{std::pair(node, seat)});
-  promised_.push_back({newcomer, map[seat].id, now});
-  return map[seat].id;
+  const int adopter = plan_arrival(map, node, map.index_of(failed));
+  if (adopter == TreeMap::kNone) return kNobody;
+  map.reserve(std::array{std::pair(node, adopter)});
+  promised_.push_back({newcomer, map[adopter].id, now});
+  return map[adopter].id;
 }
 
 void Referrals::read_map() {
@@ -90,7 +90,7 @@ void Referrals::read_map() {
   for (const Promised& referral : promised_) {
     const int child = map.index_of(referral.child);
     if (child != TreeMap::kNone && !map.attached(child))
-      moves.emplace_back(child, map.index_of(referral.seat));
+      moves.emplace_back(child, map.index_of(referral.adopter));
   }
   map.reserve(moves);
 }

@@ -16,16 +16,16 @@ class Referrals {
   // Returns kNobody if it knows of no parent with room.
   MemberId refer(MemberId child);
   void on(MemberId from, const Hail& hail);
-  void on(MemberId from, const SeatAsk& ask);
+  void on(MemberId from, const ReferralAsk& ask);
 
  private:
   struct Promised {
     MemberId child = kNobody;
-    MemberId seat = kNobody;
+    MemberId adopter = kNobody;
     Time at;
   };
 
-  MemberId seat_for(MemberId newcomer, MemberId failed);
+  MemberId adopter_for(MemberId newcomer, MemberId failed);
   void read_map();
 
   Surroundings& around_;

@@ -508,7 +508,7 @@ void Role::step(const Draining& draining) {
   if (!winner_lives()) return become(Reigning{});
   const bool overtaken = reigning_successor() == kNobody;
   if (!overtaken && !departure_.emptied() && around_.now() < draining.ends) return;
-  if (!overtaken) seeker_.move_to(departure_.own_seat(), Urgency::kPressed);
+  if (!overtaken) seeker_.move_to(departure_.own_adopter(), Urgency::kPressed);
   become(Yielding{draining.successor, draining.ends + kYieldFor});
 }
 

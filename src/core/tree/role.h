@@ -152,7 +152,7 @@ class Role {
   const Advisor& advisor_;
   Departure& departure_;
   Listener& listener_;
-  RootFailure root_failure_{around_, upstream_, survey_};
+  RootFailure root_failure_{around_, upstream_, slots_, survey_};
 
   State state_;
   Reign reign_;

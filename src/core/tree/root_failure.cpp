@@ -1,6 +1,7 @@
 #include "core/tree/root_failure.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace lanternhall::tree {
 namespace {
@@ -111,8 +112,18 @@ bool RootFailure::must_take_over() {
         upstream_.parent() == upstream_.root() ? upstream_.heard_at() : upstream_.fed_at();
     due = std::min(due, after_doubt(last + *agreed_limit_, *agreed_limit_));
   }
-  due = std::max(due, bursts_sat_out_at());
-  return around_.has_come(due) && around_.now() - accused_at_ < limit;
+  // Children that follow this peer's bridge have moved already, so sitting out a burst would spare
+  // them nothing. They also stop accusing, and their claims speak for them.
+  if (!is_claimed() || !upstream_.has_bridged()) due = std::max(due, bursts_sat_out_at());
+  return around_.has_come(due) && (around_.now() - accused_at_ < limit || is_claimed());
+}
+
+// Whether a child of the root has given it up, and waits for this peer's feed.
+bool RootFailure::is_claimed() const {
+  return std::ranges::any_of(slots_.slots(), [this](const Slot& slot) {
+    return slot.state == Slot::State::kCommitted && slot.plea.parent_gone == upstream_.root() &&
+           around_.now() < slot.expires;
+  });
 }
 
 bool RootFailure::may_soon_take_over() const {
@@ -190,7 +201,7 @@ RollCall::Round RootFailure::begin_round(std::span<const MemberId> ahead, Time t
     round_trip = std::max(round_trip, around_.round_trip(member));
   }
   const Duration patience = std::min((now - turn) / 8, kLastTurn);
-  return {now, now + round_trip + upstream_.silence_limit() * 3 / 4 + patience, now};
+  return {now, now + round_trip + upstream_.silence_limit() * 3 / 4 + patience, now, patience};
 }
 
 bool RootFailure::wins(RollCall& roll) {
@@ -206,6 +217,9 @@ bool RootFailure::wins(RollCall& roll) {
                                [&](MemberId id) { return heard_since(id, roll.round->began); });
   };
 
+  // The call has waited for an election already, and whoever is alive will soon find its winner.
+  if (roll.round && around_.call.hosting)
+    roll.round->ends -= std::exchange(roll.round->patience, {});
   if (roll.round && now >= roll.round->ends) {
     // An elected host has been heard by a majority, which may be itself.
     const bool witnessed = roll.round->witnessed || around_.call.hosting;

@@ -13,6 +13,7 @@ struct RollCall {
     Time began;
     Time ends;
     Time next_hail;
+    Duration patience{};     // its share that allows for answers lost in earlier rounds
     bool witnessed = false;  // somebody has answered, so the silence is not this peer's
     bool partial = false;    // not all who are ahead were asked, so it only looks for a witness
   };
@@ -29,8 +30,9 @@ struct RollCall {
 // its answer may change.
 class RootFailure {
  public:
-  RootFailure(Surroundings& around, const Upstream& upstream, const Survey& survey)
-      : around_(around), upstream_(upstream), survey_(survey) {}
+  RootFailure(Surroundings& around, const Upstream& upstream, const Slots& slots,
+              const Survey& survey)
+      : around_(around), upstream_(upstream), slots_(slots), survey_(survey) {}
 
   void on(MemberId from, const Accuse& accusation);
   // Notes that some other member still has a root.
@@ -58,6 +60,7 @@ class RootFailure {
     Duration lost_in_bursts;
   };
 
+  bool is_claimed() const;
   void accuse_as_only_child();
   void note_accuser(const Accuser& accuser);
   void count_accusers();
@@ -69,6 +72,7 @@ class RootFailure {
 
   Surroundings& around_;
   const Upstream& upstream_;
+  const Slots& slots_;
   const Survey& survey_;
   Time joined_at_ = kNever;
   Time accused_since_ = kLongAgo;  // since when a child of the root has reported losing it

@@ -19,6 +19,7 @@ constexpr Duration kPlannedGap = 300ms;
 // A new parent may still be a little behind the old one, or be easing.
 constexpr Duration kSoonestRollback = 4 * kHeartbeatInterval;
 constexpr size_t kMostOpenAsks = 3;
+constexpr Duration kTurnOfALeaf = 1500ms;
 
 Duration backoff(uint32_t failures) {
   return std::min<Duration>(failures * kHeartbeatInterval, media::kPlayable);
@@ -26,18 +27,18 @@ Duration backoff(uint32_t failures) {
 
 }  // namespace
 
-void Seeker::start(MemberId seat, const Plea& plea) {
-  if (seat == kNobody) return;
+void Seeker::start(MemberId adopter, const Plea& plea) {
+  if (adopter == kNobody) return;
   // An optional move is dropped while the link is still opening. Whoever wants it will ask again,
   // and the link is open by then.
-  if (around_.is_connecting_to(seat) && plea.planned() && !plea.desperate) return;
+  if (around_.is_connecting_to(adopter) && plea.planned() && !plea.desperate) return;
   // There is one planned move at a time, and one attempt at each member.
   const auto supersede = [&](const Attempt* old) {
     if (old != nullptr) handoff_.abort(old->generation, AbortReason::kSuperseded);
   };
   if (plea.planned()) supersede(handoff_.planned_attempt());
-  supersede(handoff_.attempt_at(seat));
-  handoff_.begin(seat, plea);
+  supersede(handoff_.attempt_at(adopter));
+  handoff_.begin(adopter, plea);
 }
 
 void Seeker::tick(bool seeks) {
@@ -59,22 +60,47 @@ void Seeker::tick(bool seeks) {
     }
     begin_search();
   }
+  if (upstream_.epoch() == Epoch{} && arrival_.has_ushers() && ask_ushers()) return;
   if (upstream_.epoch() == Epoch{} && arrival_.is_guided()) {
-    const MemberId seat = arrival_.tick();
-    if (seat != kNobody && around_.call.is_present() && handoff_.attempt_at(seat) == nullptr)
-      ask({seat, true});
+    const MemberId adopter = arrival_.tick();
+    if (adopter != kNobody && around_.call.is_present() && handoff_.attempt_at(adopter) == nullptr)
+      ask({adopter, true});
     if (around_.call.is_present() && handoff_.attempts().empty()) ask_at_door();
     return;
   }
   // The anchors of a large call may have been too busy to answer, so that this peer knows only
-  // other newcomers.
+  // other newcomers. A page does not call those.
   if (upstream_.epoch() == Epoch{} && around_.transport.is_large_call() &&
-      now - search_->began >= 2 * kLongWait) {
+      !around_.transport.self().profile.page && now - search_->began >= 2 * kLongWait) {
     around_.transport.seek_members();
   }
   // A newcomer is an orphan that has no generation to ask under yet.
   if (around_.call.generations_after != Generation{}) ask_next();
   if (around_.has_come(search_->next_hail)) hail();
+}
+
+// Those who let a page in have mostly a slot for it, and any other costs a further connection. So
+// the root is asked only once they have none. False if it is time to ask anyone.
+bool Seeker::ask_ushers() {
+  const Time now = around_.now();
+  around_.alarm.no_later_than(now + kHeartbeatInterval);
+  std::vector<Candidate> ushers;
+  for (const Contact* contact : around_.transport.neighbours()) ushers.push_back({contact->id});
+  if (ushers.empty()) return true;
+  const auto is_new = [&](const Candidate& one) { return leads_.of(one.id).hails == 0; };
+  if (around_.has_come(search_->next_hail) || std::ranges::any_of(ushers, is_new)) {
+    leads_.hail(upstream_.hail(), ushers, false);
+    search_->next_hail = now + 4 * kHeartbeatInterval;
+  }
+  // Sound comes first, and a slot for that alone will do until the root finds a better one.
+  const auto merit = [&](const Candidate& one) {
+    const HailReply reply = leads_.of(one.id).reply;
+    return !reply.ahead || !untried(one.id) ? 0 : reply.has_room ? 2 : int{reply.has_audio_room};
+  };
+  const Candidate best = std::ranges::max(ushers, {}, merit);
+  if (merit(best) > 0 && around_.call.is_present() && handoff_.attempts().empty())
+    ask({best.id, merit(best) == 2});
+  return arrival_.waits_for_ushers(merit(best) > 0 || !handoff_.attempts().empty());
 }
 
 // A page takes over a second to connect to its assigned parent. Meanwhile it asks the members that
@@ -116,40 +142,51 @@ MemberId Seeker::choose(Urgency urgency, MemberId gone, MemberId root) const {
   const TreeMap::Node& self = map[map.index_of(around_.self())];
   const int in_time = std::max(self.trip, map.longest_playable_trip() - self.reach);
   const int early_enough = self.trip - static_cast<int>((lateness() + kHeartbeatInterval) / 1ms);
-  // 2 for a seat that has all that is wanted, and 1 for one that will do.
-  const auto merit = [&](const Candidate& seat) -> int {
-    if (!untried(seat.id)) return 0;
+  // 2 for an adopter that has all that is wanted, and 1 for one that will do.
+  const auto merit = [&](const Candidate& adopter) -> int {
+    if (!untried(adopter.id)) return 0;
     // A path that has been down may be back, and asking is what finds that out.
-    const bool direct = around_.is_in_reach(seat.id);
+    const bool direct = around_.is_in_reach(adopter.id);
     if (urgency == Urgency::kPressed)
-      return map.has_slot(map.index_of(seat.id)) ? 1 + int{direct} : 0;
-    if (!seat.trip || (!direct && gone == kNobody)) return 0;
+      return map.has_slot(map.index_of(adopter.id)) ? 1 + int{direct} : 0;
+    if (!adopter.trip || (!direct && gone == kNobody)) return 0;
     if (urgency == Urgency::kOptional) {
-      const bool fits = seat.has_room && *seat.trip <= in_time && can_afford(map, *seat.trip) &&
-                        !slots_.draws_in(map, seat.id);
+      const bool fits = adopter.has_room && *adopter.trip <= in_time &&
+                        can_afford(map, *adopter.trip) && !slots_.draws_in(map, adopter.id);
       return fits ? 1 + int{direct} : 0;
     }
-    if (!map.has_slot(map.index_of(seat.id))) return 0;
-    if (*seat.trip > early_enough) {
-      return seat.has_room && 1ms * (self.trip - *seat.trip) >= kGainWorthATry ? 1 : 0;
+    if (!map.has_slot(map.index_of(adopter.id))) return 0;
+    if (leaves_to_others(map, adopter.id)) return 0;
+    if (*adopter.trip > early_enough) {
+      return adopter.has_room && 1ms * (self.trip - *adopter.trip) >= kGainWorthATry ? 1 : 0;
     }
-    return *seat.trip + self.reach <= early_enough ? 2 : 1;
+    return *adopter.trip + self.reach <= early_enough ? 2 : 1;
   };
   const std::vector<Candidate> ranked =
       rank_new_parents(map, self.id, {&gone, 1}, root != kNobody ? root : upstream_.root());
   const auto best = std::ranges::max_element(ranked, {}, merit);
   if (best != ranked.end() && merit(*best) > 0) return best->id;
-  return urgency == Urgency::kLate ? relayed_seat(map, early_enough) : kNobody;
+  return urgency == Urgency::kLate ? relayed_adopter(map, early_enough) : kNobody;
+}
+
+// When the root's audio is late, hundreds would ask for the same few slots next to it, and their
+// asks would make it later still. So those slots are left to the members that many others hang
+// from.
+bool Seeker::leaves_to_others(const TreeMap& map, MemberId adopter) const {
+  constexpr int kLargestStep = 16;
+  return (around_.transport.is_large_call() || around_.transport.is_crowded()) &&
+         map[map.index_of(adopter)].weight >
+             kLargestStep * map[map.index_of(around_.self())].weight;
 }
 
 // The map knows nothing of paths through a third member, so they go by their round trip.
-MemberId Seeker::relayed_seat(const TreeMap& map, int longest_trip) const {
+MemberId Seeker::relayed_adopter(const TreeMap& map, int longest_trip) const {
   const int self = map.index_of(around_.self());
   MemberId best = kNobody;
   for (int node = 0; node < map.size(); ++node) {
     const MemberId id = map[node].id;
     if (around_.path_to(id) != Path::kRelayed || !untried(id) || !map.attached(node) ||
-        !map.has_slot(node) || map.within(node, self)) {
+        !map.has_slot(node) || map.within(node, self) || leaves_to_others(map, id)) {
       continue;
     }
     const int trip = map[node].trip + static_cast<int>(around_.round_trip(id) / 2ms);
@@ -158,8 +195,8 @@ MemberId Seeker::relayed_seat(const TreeMap& map, int longest_trip) const {
   return best;
 }
 
-void Seeker::move_to(MemberId seat, Urgency urgency) {
-  start(seat, {Approach::kMove, urgency == Urgency::kPressed});
+void Seeker::move_to(MemberId adopter, Urgency urgency) {
+  start(adopter, {Approach::kMove, urgency == Urgency::kPressed});
 }
 
 // Moves only if some other parent is good enough, and no transfer depends on the present one.
@@ -222,15 +259,31 @@ void Seeker::improve() {
   const Duration wait =
       late ? 4 * (kHeartbeatInterval + std::min(lateness(), 6 * kHeartbeatInterval))
            : 3 * kLongWait;
+  // Among hundreds of pages, each move costs a connection and its asks cross the root. So those
+  // with few below them give the rest time to move first.
+  const bool is_one_of_many =
+      around_.transport.is_large_call() && around_.transport.self().profile.page;
+  const Duration turn = is_one_of_many ? kTurnOfALeaf / (1 + slots_.descendants()) : Duration{};
   const Time settled = upstream_.attached_at() + media::kLongestTrip;
-  if (now < std::max(content_at_, settled) + wait || !idle()) return;
+  if (now < std::max(content_at_, settled) + wait + turn || !idle()) return;
   if (!late) {
     content_at_ = now;
     move_on();
   } else if (around_.media.audio_age().steady(now)) {
-    const MemberId seat = choose(Urgency::kLate);
-    if (seat == kNobody) content_at_ = now;
-    start(seat, {Approach::kBooking, true});
+    const MemberId adopter = choose(Urgency::kLate);
+    if (adopter != kNobody) return start(adopter, {Approach::kBooking, true});
+    content_at_ = now;
+    ask_for_trade();
+  }
+}
+
+// The root decides by its own map, as it does for an orphan that has room.
+void Seeker::ask_for_trade() {
+  const TreeMap map = survey_.map();
+  const uint32_t room = slots_.room().most;
+  if (room > slots_.active_count() && usable(upstream_.root()) && !survey_.in_transfer() &&
+      plan_trade(map, map.index_of(around_.self())) != kNobody) {
+    start(upstream_.root(), {Approach::kRescue, true, kNobody, room - slots_.active_count()});
   }
 }
 
@@ -346,9 +399,9 @@ void Seeker::on_aborted(const Attempt& attempt, AbortReason reason, const Refusa
   around_.run_soon();
 }
 
-void Seeker::on_sent_away(MemberId parent, MemberId seat) {
-  if (around_.path_to(seat) != Path::kNone && handoff_.attempt_at(seat) == nullptr) {
-    start(seat, {Approach::kRescue, true, parent});
+void Seeker::on_sent_away(MemberId parent, MemberId adopter) {
+  if (around_.path_to(adopter) != Path::kNone && handoff_.attempt_at(adopter) == nullptr) {
+    start(adopter, {Approach::kRescue, true, parent});
   }
 }
 

@@ -48,7 +48,7 @@ class Seeker {
   void on_heard();
   void on_swapped();
   void on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal);
-  void on_sent_away(MemberId parent, MemberId seat);
+  void on_sent_away(MemberId parent, MemberId adopter);
   void on_rival_known();
   // `seeks` is false for a root that stays one.
   void tick(bool seeks);
@@ -57,7 +57,7 @@ class Seeker {
   // `gone`.
   MemberId choose(Urgency urgency, MemberId gone = kNobody, MemberId root = kNobody) const;
   // Starts a planned move, replacing any other. Does nothing for kNobody.
-  void move_to(MemberId seat, Urgency urgency);
+  void move_to(MemberId adopter, Urgency urgency);
 
  private:
   // The state of a search for a parent, while this peer has no feed.
@@ -74,7 +74,7 @@ class Seeker {
     uint32_t refusals = 0;
   };
 
-  void start(MemberId seat, const Plea& plea);
+  void start(MemberId adopter, const Plea& plea);
   bool idle() const { return upstream_.parent() != kNobody && handoff_.attempts().empty(); }
   bool usable(MemberId candidate) const;
 
@@ -82,8 +82,9 @@ class Seeker {
   void move_on();
   bool can_afford(const TreeMap& map, int trip) const;
   Duration lateness() const;
-  MemberId relayed_seat(const TreeMap& map, int longest_trip) const;
+  MemberId relayed_adopter(const TreeMap& map, int longest_trip) const;
   void improve();
+  void ask_for_trade();
   void follow_plan(const Advice& advice);
 
   bool leaves_lagging_parent() const;
@@ -93,6 +94,8 @@ class Seeker {
   Urgency urgency() const;
   void begin_search();
   void ask_next();
+  bool leaves_to_others(const TreeMap& map, MemberId adopter) const;
+  bool ask_ushers();
   void ask_at_door();
   void hail();
   void ask(const Candidate& candidate);

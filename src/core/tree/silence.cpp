@@ -149,6 +149,12 @@ Duration SilenceGauge::limit_for_bursts(Time now) const {
                       scaled(1ms, kBeyondMeanBurst * mean_ms * (1 - 1 / (bursts + 1)))}));
 }
 
+bool SilenceGauge::is_calm(Time now) const {
+  constexpr double kOrdinaryBursts = 2;
+  return bursts_ * decay(now - burst_at_, kBurstMemory) <= kOrdinaryBursts &&
+         limit_for_bursts(now) < media::kLongestTrip && patience(now) == Duration{};
+}
+
 Duration SilenceGauge::limit(const Contact& parent, Duration interval, Duration least,
                              Time now) const {
   const double in_a_row = std::log(to_ms(interval) / to_ms(kFalseAlarmEvery)) /

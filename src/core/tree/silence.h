@@ -40,6 +40,8 @@ class SilenceGauge {
   // short one alone counts for nothing.
   Duration lost_in_bursts(Time now) const;
   Duration limit_for_bursts(Time now) const;
+  // There have been no more bursts and stalls than any Wi-Fi or mobile link has now and then.
+  bool is_calm(Time now) const;
   // The patience that stalls alone call for. It is zero unless they recur, or one has caused a
   // change of root.
   Duration patience(Time now) const;

@@ -32,6 +32,11 @@ Room Slots::room() const {
   return room;
 }
 
+uint32_t Slots::vacancies() const {
+  const uint32_t most = room().most;
+  return most - std::min(most, static_cast<uint32_t>(slots_.size()));
+}
+
 bool Slots::feeds(MemberId member) const {
   const auto slot = std::ranges::find(slots_, member, &Slot::child);
   return slot != slots_.end() && slot->state == State::kActive;
@@ -164,9 +169,11 @@ void Slots::make_room_for(MemberId child, const Plea& plea) {
                 silence_of(slot.child) > (accused ? kReclaimAccused : kReclaimAny));
       });
   // The only free room may be below the orphan. It then trades places with a leaf, if that is
-  // enough.
+  // enough. A member whose audio is late may trade with a child that is far away.
   if (!freed && plea.desperate && plea.spare > 0 && slots_.size() == now.audio_only &&
       upstream_.fed()) {
+    const Slot* far = find(listener_.trade_for(child));
+    if (far != nullptr && far->state == State::kActive) return send_away(*far, child);
     trade_a_leaf_for(child);
   }
 }

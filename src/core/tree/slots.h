@@ -48,6 +48,8 @@ class Slots {
     virtual ~Listener() = default;
     // Names another parent for a child that is turned away.
     virtual MemberId refer(MemberId child) = 0;
+    // The child that should give its slot to this member, and move below it, or kNobody.
+    virtual MemberId trade_for(MemberId member) const = 0;
     virtual void before_slot_granted(MemberId child) = 0;
     // This peer has just moved under that member or one of its descendants, or has been asked to.
     virtual bool will_be_above(MemberId member) const = 0;
@@ -85,6 +87,7 @@ class Slots {
   bool retiring() const { return retiring_; }
 
   Room room() const;
+  uint32_t vacancies() const;
   std::span<const Slot> slots() const { return slots_; }
   bool feeds(MemberId member) const;
   // Whether a planned move to this peer will bring that member below it. The map shows that only

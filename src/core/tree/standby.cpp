@@ -90,13 +90,13 @@ void Standby::drop(AbortReason reason) {
 
 // With layered pictures, a full parent only thins them until a planned move mends that. A parent
 // that is too deep costs all sound for the second or two that it takes to move up again.
-int Standby::merit_for_sound(const TreeMap& map, const Candidate& seat) const {
+int Standby::merit_for_sound(const TreeMap& map, const Candidate& adopter) const {
   constexpr int kInTime = 100;
   const TreeMap::Node& self = map[map.index_of(around_.self())];
   const int latest = std::max(self.trip + kMapNoise / 2,
                               map.longest_playable_trip() - self.reach - 3 * kMapNoise / 2);
-  const int excess = seat.trip.value_or(INT16_MAX) - latest;
-  if (excess <= 0) return kInTime + (seat.has_room ? 1 : 0);
+  const int excess = adopter.trip.value_or(INT16_MAX) - latest;
+  if (excess <= 0) return kInTime + (adopter.has_room ? 1 : 0);
   return std::max(kInTime - 1 - excess / kMapNoise, 2);
 }
 
@@ -143,13 +143,20 @@ MemberId Standby::choose() {
     return std::pair(its_merit > 0 ? best->id : kNobody, its_merit);
   };
   auto [best, best_merit] = pick([](MemberId) { return true; });
+  // A change leaves this peer without a standby for a round trip. Room for whole pictures comes and
+  // goes with every map, and is not worth that.
+  if (map.layered()) {
+    const int held_merit = pick([this](MemberId id) { return is_at(id); }).second;
+    if (held_merit > 2 && held_merit >= best_merit - 1) return member();
+  }
   const auto [linked, linked_merit] =
       pick([&](MemberId id) { return around_.path_to(id) == Path::kDirect; });
-  // The best seat changes with every map. A page pays for each connection, so it opens one only for
-  // a clearly better seat, and sees it through.
+  // The best adopter changes with every map. A page pays for each connection, so it opens one only
+  // for a clearly better adopter, and sees it through.
   if (around_.transport.self().profile.page && around_.path_to(best) != Path::kDirect) {
     const int enough = std::max(best_merit - 1, std::min(best_merit, 2));
-    if (linked_merit >= enough) return linked;
+    const bool can_wait = around_.transport.is_crowded() && slots_.active_count() == 0;
+    if (linked_merit >= enough || can_wait) return linked;
     if (pick([&](MemberId id) { return id == was_awaited; }).second >= enough) best = was_awaited;
   }
   if (!around_.is_connecting_to(best)) return best;
@@ -208,7 +215,9 @@ void Standby::tick(bool settled) {
       survey_.version() == chosen_on_ || (around_.transport.is_large_call() && lease_ &&
                                           chosen_at_ - upstream_.attached_at() > kStandbyLease);
   const Duration rest = holds ? kStandbyLease : kStandbyLease / 6;
-  if (settled && upstream_.parent() != kNobody && upstream_.fed() && now - chosen_at_ >= rest &&
+  // The standby may be needed at any moment once the parent has missed a datagram or two.
+  const bool is_fed = upstream_.fed() && (!lease_ || now < upstream_.missed_at());
+  if (settled && upstream_.parent() != kNobody && is_fed && now - chosen_at_ >= rest &&
       survey_.version().epoch == upstream_.epoch()) {
     if (const MemberId best = choose(); !lease_ || best != lease_->member) open(best);
     chosen_on_ = survey_.version();

@@ -60,7 +60,7 @@ class Standby {
     Time until;
   };
 
-  int merit_for_sound(const TreeMap& map, const Candidate& seat) const;
+  int merit_for_sound(const TreeMap& map, const Candidate& adopter) const;
   MemberId choose();
   void open(MemberId member);
   void renew();

@@ -11,16 +11,21 @@ namespace {
 // clean path gets one only every few beacons. The root's death is detected without pulses.
 constexpr uint32_t kCalmBeacons = 2;
 constexpr uint32_t kCalmBeaconsBelowRoot = 3;
+// On an uplink of 3 Mbit/s, this carries one voice to three members.
+constexpr double kShareFromPictures = 0.08;
 
 }  // namespace
 
-// Grants that stand in for different parents share slots, but each has its own pulses. Together
+// Grants that back up different parents share slots, but each has its own pulses. Together
 // these get half of the uplink that the children leave free, since this peer's audio would
-// otherwise wait behind them.
+// otherwise wait behind them. Layered pictures fill any uplink, but are thinned to make way.
 size_t StandbyGrants::bytes_for_a_pulse() const {
   const double feeds = static_cast<double>(slots_.slots().size()) * around_.media.feed_kbps();
   const double spare_kbps = std::max(around_.media.uplink_kbps() * kUsableUplinkShare - feeds, 0.);
-  return static_cast<size_t>(spare_kbps / 2 * 1000 / 8 * to_seconds(kBeaconInterval));
+  const double least_kbps =
+      around_.media.layered() ? around_.media.uplink_kbps() * kShareFromPictures : 0;
+  return static_cast<size_t>(std::max(spare_kbps / 2, least_kbps) * 1000 / 8 *
+                             to_seconds(kBeaconInterval));
 }
 
 bool StandbyGrants::fits(MemberId child, MemberId covers) const {
@@ -90,26 +95,26 @@ void StandbyGrants::end(MemberId child, Generation generation) {
 
 // In an idle call a pulse answers each renewal, and the timer only ends grants that have run out.
 Time StandbyGrants::deadline() const {
-  if (stands_in_) return pulsed_at_ + kBeaconInterval;
+  if (bridges_) return pulsed_at_ + kBeaconInterval;
   if (grants_.empty()) return kNever;
   if (upstream_.beats_slowly()) return std::ranges::min(grants_, {}, &Held::expires).expires;
   return pulsed_at_ + kBeaconInterval;
 }
 
-void StandbyGrants::send_pulse(const Held& grant, ByteView audio, bool stands_in) {
+void StandbyGrants::send_pulse(const Held& grant, ByteView audio, bool bridges) {
   around_.trace({.kind = TraceKind::kStandbySent,
                  .other = grant.child,
                  .generation = grant.generation,
                  .epoch = upstream_.epoch()});
   const Pulse pulse{upstream_.header_for(grant.child, grant.generation, grant.epoch), grant.ask,
-                    audio, stands_in};
+                    audio, bridges};
   around_.send(grant.child, pulse, audio.empty() ? Priority::kRoutine : Priority::kAudio);
 }
 
 // The backup's first packets as the root would reach the root's other children a trip after they
 // have given the root up. So it sends them the speakers' audio ahead. If the root is alive, they
 // hear it again before their time is up, and drop these packets.
-void StandbyGrants::stand_in() {
+void StandbyGrants::bridge() {
   std::array<uint8_t, kMessageBudget - 100> storage;
   size_t bytes = bytes_for_a_pulse();
   const auto audio_for = [&](MemberId child) {
@@ -118,7 +123,7 @@ void StandbyGrants::stand_in() {
     bytes -= std::min(bytes, audio.size() + media::kLinkOverheadBytes);
     return audio.written();
   };
-  upstream_.note_standing_in();
+  upstream_.note_bridging();
   // A claim has turned these children's grants into slots, which cannot open yet.
   for (const Slot& slot : slots_.slots()) {
     if (slot.state != Slot::State::kCommitted || slot.plea.parent_gone != upstream_.root() ||
@@ -138,12 +143,12 @@ void StandbyGrants::stand_in() {
   }
 }
 
-void StandbyGrants::pulse(bool stands_in) {
+void StandbyGrants::pulse(bool bridges) {
   if (upstream_.is_root()) upstream_.beat();
   const Time since = std::exchange(pulsed_at_, around_.now());
   ++beacons_;
-  stands_in_ = stands_in;
-  if (stands_in_) stand_in();
+  bridges_ = bridges;
+  if (bridges_) bridge();
   size_t bytes = bytes_for_a_pulse();
   bytes -= std::min(bytes, grants_.size() * media::kLinkOverheadBytes);
   for (size_t i = grants_.size(); i-- > 0;) {
@@ -152,7 +157,7 @@ void StandbyGrants::pulse(bool stands_in) {
       on_member_gone(grant.child);
       continue;
     }
-    if (stands_in_ && grant.covers == upstream_.root()) continue;
+    if (bridges_ && grant.covers == upstream_.root()) continue;
     std::array<uint8_t, kMessageBudget - 100> storage;
     Writer audio(storage);
     const bool orphaned = grant.epoch < upstream_.epoch();

@@ -26,8 +26,8 @@ class StandbyGrants {
   // Ends the child's grant, if it is for this generation or an older one.
   void end(MemberId child, Generation generation);
 
-  // `stands_in`: this peer is the backup, and is about to take over from a silent root.
-  void pulse(bool stands_in);
+  // `bridges`: this peer is the backup, and is about to take over from a silent root.
+  void pulse(bool bridges);
   Time deadline() const;
 
  private:
@@ -43,8 +43,8 @@ class StandbyGrants {
     Time expires;
   };
 
-  void send_pulse(const Held& grant, ByteView audio = {}, bool stands_in = false);
-  void stand_in();
+  void send_pulse(const Held& grant, ByteView audio = {}, bool bridges = false);
+  void bridge();
   size_t bytes_for_a_pulse() const;
   bool fits(MemberId child, MemberId covers) const;
 
@@ -53,7 +53,7 @@ class StandbyGrants {
   Slots& slots_;
   std::vector<Held> grants_;
   uint32_t beacons_ = 0;
-  bool stands_in_ = false;
+  bool bridges_ = false;
   Time pulsed_at_ = kLongAgo;
 };
 

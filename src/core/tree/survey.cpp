@@ -20,6 +20,8 @@ constexpr Duration kNearRoundTrip = media::kPlayable / 2;
 constexpr uint32_t kMostComfortable = 127;
 constexpr uint32_t kUsualRelayKbps = 15'000;
 constexpr size_t kFirstMet = 4;
+// There each child for which a new root has no room takes dozens of members two hops deeper.
+constexpr int kShortageInALargeCall = 4;
 
 uint8_t clamp_byte(uint64_t value) { return std::min<uint64_t>(value, UINT8_MAX); }
 
@@ -75,7 +77,7 @@ Report Survey::own_report() {
   return report;
 }
 
-// Long bursts of loss unseat a living root now and then, and the host's role need not follow it
+// Long bursts of loss depose a living root now and then, and the host's role need not follow it
 // each time.
 bool Survey::host_stays() const {
   return around_.call.hosting && !upstream_.is_root() && upstream_.may_have_long_bursts() &&
@@ -206,7 +208,7 @@ void Survey::name_backup() {
                            : 0;
     const int cost =
         tree.relay_cost(node) + tree.remoteness(node) + std::max(detour, 0) +
-        kMapNoise *
+        kMapNoise * (around_.transport.is_large_call() ? kShortageInALargeCall : 1) *
             std::max(children - tree[node].most + (id != backup_ ? tree[node].load / 2 : 0), 0) +
         (tree[node].profile.nat == Nat::kSymmetric ? 10 * kMapNoise : 0) +
         (around_.can_take_in_the_call(tree[node].profile) ? 0 : 10 * kMapNoise) +
@@ -235,6 +237,8 @@ void Survey::ask_for_first_map() {
   if (upstream_.epoch() != Epoch{} || contacts.empty() || around_.now() < next_map_ask_) {
     return;
   }
+  // A page in a crowd asks its ushers, and needs no map for that.
+  if (around_.transport.self().profile.page && around_.transport.is_crowded()) return;
   next_map_ask_ = around_.now() + std::min(2 * kHeartbeatInterval * ++map_asks_, kReportInterval);
   if (!around_.transport.is_large_call())
     return around_.send(contacts[around_.context.random.below(contacts.size())].id, Hail{});
@@ -556,7 +560,7 @@ std::vector<Survey::Entry> Survey::unpack() const {
 // A member of a large call chooses its standby before it has everyone's card. A relay that it does
 // not know is then represented by its tag and takes no child, so that the members below it are
 // still connected to the root on the map.
-std::vector<Contact> Survey::stand_in_for_relays(std::vector<Entry>& entries) const {
+std::vector<Contact> Survey::substitutes_for_relays(std::vector<Entry>& entries) const {
   std::vector<Contact> unknown;
   const std::span<const MapRow> rows = rows_.rows();
   if (!rows_.is_large() || upstream_.is_root()) return unknown;
@@ -575,13 +579,13 @@ std::vector<Contact> Survey::stand_in_for_relays(std::vector<Entry>& entries) co
 
 TreeMap Survey::map() const {
   std::vector<Entry> entries = upstream_.is_root() ? entries_ : unpack();
-  const std::vector<Contact> stand_ins = stand_in_for_relays(entries);
+  const std::vector<Contact> substitutes = substitutes_for_relays(entries);
   // In order of id, so that every member breaks ties the same way.
   std::vector<std::pair<MemberId, const Contact*>> contacts{
       {around_.self(), &around_.transport.self()}};
   for (const Contact& contact : around_.transport.contacts())
     contacts.emplace_back(contact.id, &contact);
-  for (const Contact& contact : stand_ins) contacts.emplace_back(contact.id, &contact);
+  for (const Contact& contact : substitutes) contacts.emplace_back(contact.id, &contact);
   const auto id_of = [](const auto& contact) { return contact.first; };
   std::ranges::sort(contacts, {}, id_of);
   const auto node_of = [&](MemberId member) {

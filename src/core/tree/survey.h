@@ -113,7 +113,7 @@ class Survey {
   void send_map(MemberId to, uint64_t since);
   void send_map_to_children(uint64_t since);
   std::vector<Entry> unpack() const;
-  std::vector<Contact> stand_in_for_relays(std::vector<Entry>& entries) const;
+  std::vector<Contact> substitutes_for_relays(std::vector<Entry>& entries) const;
   bool map_shows(const Report& report) const;
 
   Surroundings& around_;

@@ -30,11 +30,13 @@ int own_frailty(const Context& context) {
 
 }  // namespace
 
-std::optional<TransferRefusal> Transfer::consider(const control::Seat& from,
+std::optional<TransferRefusal> Transfer::consider(const control::RunId& from,
                                                   const TransferAsk& ask) {
   const CallView& call = around_.call;
   const Term term = call.term;
   if (!call.hosting || ask.term > term) return std::nullopt;
+  // A moderator who has been dropped is about to join again, and goes on asking until then.
+  if (call.moderator(from.member) && !call.roster().find(from.member)) return std::nullopt;
   survey_.on_transfer_asked();
   // A transfer that an earlier host began is over only once a working host has no other root left
   // to follow.
@@ -188,8 +190,21 @@ bool Transfer::is_better(MemberId member) const {
   if (would_make_audio_late(member)) return false;
   if ((is_frailer(*contact) || upstream_.is_fickle(member)) && !falls_short()) return false;
   if (falls_short() && !would_do_better(*contact)) return false;
+  if (!falls_short() && would_deepen_large_tree(member)) return false;
   return !(holds && std::ranges::count(passed_over_, member) > 0) &&
          around_.host_role.outclassed_by(member);
+}
+
+// A new root keeps its own children. Each of this root's for which it then has no slot takes dozens
+// of members two hops deeper, and pages need many seconds to climb back.
+bool Transfer::would_deepen_large_tree(MemberId member) const {
+  constexpr int kMostWithoutASlot = 2;
+  if (!around_.transport.is_large_call() || !around_.transport.self().profile.page) return false;
+  const TreeMap map = survey_.map();
+  const int node = map.index_of(member);
+  if (node == TreeMap::kNone || map.root() == TreeMap::kNone) return false;
+  return map[node].load + map[map.root()].load - 1 >
+         map[node].profile.max_children + kMostWithoutASlot;
 }
 
 // Whether this root has no room for even one picture, or loses what the speakers send.

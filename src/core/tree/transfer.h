@@ -22,7 +22,7 @@ class Transfer {
         dismissal_(dismissal) {}
 
   // Starts the transfer, or says why it will not happen. Asking again changes nothing.
-  std::optional<TransferRefusal> consider(const control::Seat& from, const TransferAsk& ask);
+  std::optional<TransferRefusal> consider(const control::RunId& from, const TransferAsk& ask);
   void on_became_root();
   void on_failed(MemberId successor, bool crowned);
   // Must be called before Role::tick().
@@ -54,6 +54,7 @@ class Transfer {
   MemberId choose_successor() const;
   bool is_better(MemberId member) const;
   bool falls_short() const;
+  bool would_deepen_large_tree(MemberId member) const;
   bool must_hurry() const;
   bool would_do_better(const Contact& member) const;
   bool is_frailer(const Contact& member) const;

@@ -48,7 +48,7 @@ void TransferRequest::begin(RequestId request, MemberId to) {
       Pending{request, {call.term, ++asked_, to}, around_.now(), around_.now() + kDetourAfter};
 }
 
-void TransferRequest::on_ask(control::Seat from, TransferAsk ask) {
+void TransferRequest::on_ask(control::RunId from, TransferAsk ask) {
   if (ask.detour) {
     auto& way = ask.detour->way;
     if (way.full() || way.contains(around_.self())) return;

@@ -16,7 +16,7 @@ class TransferRequest {
 
   void submit(const Request& request);
   // Takes another member's request, which this peer either considers or passes on toward the host.
-  void on_ask(control::Seat from, TransferAsk ask);
+  void on_ask(control::RunId from, TransferAsk ask);
   void on(MemberId from, const TransferRefusal& refusal);
   void tick();
   // Answers the pending request with whatever is known by now.
@@ -33,7 +33,7 @@ class TransferRequest {
   };
 
   void begin(RequestId request, MemberId to);
-  control::Seat own_run() const { return {around_.self(), around_.transport.self().boot}; }
+  control::RunId own_run() const { return {around_.self(), around_.transport.self().boot}; }
   void send_ask(TransferAsk ask);
   void pass_down(const TransferRefusal& refusal);
   void answer(RequestId request, const char* failure);

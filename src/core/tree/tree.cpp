@@ -11,6 +11,7 @@ constexpr Duration kTickInterval = 100ms;
 constexpr Duration kRelayRenewal = 200ms;
 constexpr Duration kLeafRenewal = 500ms;
 constexpr uint32_t kMostBelowAnUnlinkedRelay = 12;
+constexpr size_t kTalkersLinkedFirst = 2;
 // A relay that has sent two heartbeats with no new beacon has lost its own feed.
 constexpr Duration kBeaconsMissed = scaled(kHeartbeatInterval, 2.2);
 
@@ -97,6 +98,12 @@ bool Tree::will_be_above(MemberId member) const {
   const int parent = map.index_of(upstream_.parent());
   return map[map.index_of(around_.self())].parent != parent &&
          map.within(parent, map.index_of(member));
+}
+
+MemberId Tree::trade_for(MemberId member) const {
+  if (!role_.reigning() || survey_.in_transfer()) return kNobody;
+  const TreeMap map = survey_.map();
+  return plan_trade(map, map.index_of(member));
 }
 
 void Tree::on_message(const Contact& from, Reader& body) {
@@ -203,8 +210,7 @@ void Tree::keep_pulse(MemberId from, const Pulse& pulse) {
       now < upstream_.missed_at()) {
     return;
   }
-  kept_pulse_ = {
-      from, pulse.header, {pulse.audio.begin(), pulse.audio.end()}, pulse.stands_in, due};
+  kept_pulse_ = {from, pulse.header, {pulse.audio.begin(), pulse.audio.end()}, pulse.bridges, due};
   around_.alarm.no_later_than(due);
 }
 
@@ -213,7 +219,7 @@ void Tree::release_kept_pulse() {
   const KeptPulse kept = *std::exchange(kept_pulse_, std::nullopt);
   if (handoff_.attempt_at(kept.from) == nullptr || around_.transport.find(kept.from) == nullptr)
     return;
-  take_pulse(kept.from, {.header = kept.header, .audio = kept.audio, .stands_in = kept.stands_in});
+  take_pulse(kept.from, {.header = kept.header, .audio = kept.audio, .bridges = kept.bridges});
 }
 
 void Tree::on_restart(MemberId member) {
@@ -263,6 +269,8 @@ void Tree::publish_place() {
   place.standby = rescue != attempts.end() ? rescue->candidate : standby_.member();
   place.source = fed ? upstream_.root() : kNobody;
   place.epoch = upstream_.epoch();
+  place.depth = upstream_.position().label.hops;
+  place.vacancies = slots_.vacancies();
   // A speaker whose feed has stopped need not wait for a newer root's packets to come down to it.
   place.root = fed ? upstream_.root() : upstream_.newest_root();
   place.backup = backup(place.root);
@@ -367,14 +375,18 @@ void Tree::keep_links() {
   const bool is_voter = std::ranges::count(voters, around_.self()) > 0;
   // Only these members keep links to all the hubs. Everyone else is only a hop or two below one of
   // them.
-  const bool is_high = is_voter || place.is_hub(around_.self()) || place.parent == place.root ||
+  const bool is_high = is_voter || place.is_hub(around_.self()) ||
+                       (place.parent == place.root && place.root != kNobody) ||
                        slots_.descendants() > kMostBelowAnUnlinkedRelay;
   for (const MemberId hub : {place.root, place.backup, place.next_in_turn, around_.call.host}) {
-    if (is_high) {
-      transport.need_direct(hub);
-    } else if (transport.must_link_to_hub(hub)) {
-      around_.media.link_to_hub(hub);
-    }
+    if (is_high || transport.must_link_to_hub(hub)) transport.need_direct(hub);
+  }
+  // A page lets others' dials wait their turn, but not those for which it asks itself.
+  if (transport.self().profile.page && place.is_hub(around_.self())) {
+    const std::vector<MemberId> talkers_first = around_.media.uploaders();
+    for (const MemberId talker :
+         std::span(talkers_first).first(std::min(talkers_first.size(), kTalkersLinkedFirst)))
+      transport.need_direct(talker);
   }
   if (!is_voter) return;
   for (const MemberId voter : voters) transport.need_direct(voter);
@@ -476,6 +488,16 @@ bool Tree::may_sleep() const {
          std::ranges::none_of(around_.transport.contacts(), [this](const Contact& contact) {
            return around_.now() - contact.last_heard < kSilentEdge;
          });
+}
+
+bool Tree::is_far_from(MemberId speaker) const {
+  // The map leaves out jitter, and the time that each member takes to pass a packet on.
+  constexpr Duration kLeftOut = 4ms * kMapNoise;
+  const TreeMap map = survey_.map();
+  const int from = map.index_of(speaker);
+  const int self = map.index_of(around_.self());
+  return from != TreeMap::kNone && map.root() != TreeMap::kNone &&
+         1ms * map.least_age(from, self) + kLeftOut >= media::kPlayable;
 }
 
 void Tree::shut_down() {

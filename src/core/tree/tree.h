@@ -46,6 +46,8 @@ class Tree final : private HandoffListener, private Slots::Listener, private Rol
   void shut_down();
 
   const Upstream& upstream() const { return upstream_; }
+  // Whether distance alone, in even the best tree, would make that member's audio too late here.
+  bool is_far_from(MemberId speaker) const;
   void add_stats(PeerStats& stats) const;
   void outline(Footprint& footprint) const { footprint.add_items(slots_.slots()); }
 
@@ -55,19 +57,22 @@ class Tree final : private HandoffListener, private Slots::Listener, private Rol
     MemberId from;
     FeedHeader header;
     Bytes audio;
-    bool stands_in;
+    bool bridges;
     Time due;
   };
 
   void before_swap() override { role_.step_down(); }
   void on_swapped(const Attempt& attempt) override;
   void on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal) override;
-  void on_sent_away(MemberId parent, MemberId seat) override { seeker_.on_sent_away(parent, seat); }
+  void on_sent_away(MemberId parent, MemberId adopter) override {
+    seeker_.on_sent_away(parent, adopter);
+  }
   void on_became_root() override;
   void on_transfer_failed(MemberId successor, bool crowned) override {
     transfer_.on_failed(successor, crowned);
   }
   MemberId refer(MemberId child) override { return referrals_.refer(child); }
+  MemberId trade_for(MemberId member) const override;
   void before_slot_granted(MemberId child) override { grants_.make_way(child); }
   bool will_be_above(MemberId member) const override;
 

@@ -104,11 +104,11 @@ Time Upstream::gives_root_up_at() const {
   return lossy() ? suspect_at() : std::max(suspect_at(), heard_at_ + hiccup_);
 }
 
-// Siblings have equal labels, so standing in breaks the tie: it makes the backup's label better by
+// Siblings have equal labels, so bridging breaks the tie: it makes the backup's label better by
 // half a hop, and that of a member which has stood in itself as well.
-bool Upstream::may_follow_stand_in(const Label& label) const {
+bool Upstream::may_follow_bridge(const Label& label) const {
   const Label& own = position_.label;
-  return label.better_than(own) || (!own.better_than(label) && own.better_than(stood_in_at_));
+  return label.better_than(own) || (!own.better_than(label) && own.better_than(bridged_at_));
 }
 
 Time Upstream::missed_at() const {
@@ -153,6 +153,10 @@ void Upstream::review_silence() {
   hiccup_ = gauge_.hiccup(around_.now());
   silence_limit_ = limit(kHeartbeatInterval, kFewestMissed * kHeartbeatInterval);
   steady_limit_ = std::min(silence_limit_, limit(kHeartbeatInterval, hiccup_));
+  // One ordinary burst raises the limit for many seconds. That spares a root, but leaving a relay
+  // for a standby that is heard costs less than the wait.
+  if (parent() != root_ && !lossy_ && rhythm_.patience == 0 && gauge_.is_calm(around_.now()))
+    steady_limit_ = std::min(steady_limit_, kScan);
   brisk_limit_ = limit(kBriskInterval, kFewestMissed * kBriskInterval);
 }
 

@@ -69,7 +69,7 @@ class Upstream {
   Duration lost_in_bursts() const { return gauge_.lost_in_bursts(around_.now()); }
   // This is also true for a lossy feed that is too young to tell.
   bool may_have_long_bursts() const;
-  // How long a root may be silent in a call where bursts of loss have already unseated living
+  // How long a root may be silent in a call where bursts of loss have already deposed living
   // roots.
   Duration forbearance() const;
   // That member has more than once been replaced as the root although it was alive.
@@ -111,9 +111,11 @@ class Upstream {
   // `held`: for how long this peer has kept the datagram back itself.
   void note_age(const FeedHeader& header, const Contact& parent, Duration held);
   void note_pulse() { pulsed_at_ = around_.now(); }
-  void note_standing_in() { stood_in_at_ = position_.label; }
-  // Whether a backup that stands in with this label may become the parent.
-  bool may_follow_stand_in(const Label& label) const;
+  void note_bridging() { bridged_at_ = position_.label; }
+  // It has done so since the root's last beacon.
+  bool has_bridged() const { return !position_.label.better_than(bridged_at_); }
+  // Whether a backup that bridges with this label may become the parent.
+  bool may_follow_bridge(const Label& label) const;
   // Call abandon_parent() before leaving a silent parent, and afterwards note_alive() with the
   // sender of each message. That detects false alarms.
   void abandon_parent();
@@ -173,7 +175,7 @@ class Upstream {
   Time stirred_at_ = kLongAgo;
   Time idle_since_ = kNever;
   Position position_;
-  Label stood_in_at_;
+  Label bridged_at_;
   OtherRoot rival_;
   OtherRoot elder_;
   Abandoned abandoned_;

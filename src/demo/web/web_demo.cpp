@@ -45,9 +45,9 @@ Json describe(const Call& call, const Member& member, Time now) {
 }
 
 // Those who joined with the invite. All that is known of them is what the demo's own peers report.
-Json describe_visitors(const Records& records, const Record& witness) {
+Json describe_visitors(const Records& records, const Record& viewer) {
   Json visitors = Json::array();
-  for (const Json& member : witness.stats.value("members", Json::array())) {
+  for (const Json& member : viewer.stats.value("members", Json::array())) {
     const std::string name = member.at("name");
     if (std::ranges::count(records, name, &Record::name) > 0) continue;
     const auto parent = std::ranges::find_if(records, [&](const Record* record) {
@@ -56,17 +56,17 @@ Json describe_visitors(const Records& records, const Record& witness) {
     });
     visitors.push_back({{"name", name},
                         {"parent", parent == records.end() ? "" : (*parent)->name},
-                        {"host", witness.stats.at("host") == name},
-                        {"term", witness.term},
+                        {"host", viewer.stats.at("host") == name},
+                        {"term", viewer.term},
                         {"visitor", true}});
   }
   return visitors;
 }
 
-Json latest_chats(const Record& witness) {
+Json latest_chats(const Record& viewer) {
   Json chats = Json::array();
-  for (auto event = witness.applied.rbegin();
-       event != witness.applied.rend() && chats.size() < kChatsShown; ++event) {
+  for (auto event = viewer.applied.rbegin();
+       event != viewer.applied.rend() && chats.size() < kChatsShown; ++event) {
     if (event->at("kind") == "chat") chats.insert(chats.begin(), *event);
   }
   return chats;
@@ -81,12 +81,12 @@ Json describe(const Call& call, Time now) {
     if (member.record.alive) state["peers"].push_back(describe(call, member, now));
   }
   const Records records = call.records();
-  if (const auto witness = std::ranges::find(records, true, &Record::alive);
-      witness != records.end()) {
-    for (const Json& visitor : describe_visitors(records, **witness)) {
+  if (const auto viewer = std::ranges::find(records, true, &Record::alive);
+      viewer != records.end()) {
+    for (const Json& visitor : describe_visitors(records, **viewer)) {
       state["peers"].push_back(visitor);
     }
-    state["chats"] = latest_chats(**witness);
+    state["chats"] = latest_chats(**viewer);
   }
   return state;
 }

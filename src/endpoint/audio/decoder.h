@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "endpoint/audio/samples.h"
-#include "rtp/codec_witness.h"
+#include "rtp/codec_detector.h"
 
 namespace lanternhall::endpoint {
 

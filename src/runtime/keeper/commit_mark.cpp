@@ -2,12 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <linux/magic.h>
-#include <sys/stat.h>
-#include <sys/vfs.h>
 
 #include "core/crypto/cipher_suite.h"
 #include "core/keeper/wire/encoding.h"
+#include "runtime/keeper/machine_memory.h"
 #include "runtime/os/files.h"
 
 namespace lanternhall::keeper {
@@ -36,19 +34,9 @@ CommitMark CommitMark::beside(const fs::path& store) {
   return CommitMark(Descriptor(checked(open(path.c_str(), O_RDWR | O_CLOEXEC), path.native())));
 }
 
-// systemd clears a service's shared memory when it stops, and gives it a folder under /run instead.
 std::optional<CommitMark> CommitMark::in_memory(uint64_t name) {
-  const char* given = std::getenv("RUNTIME_DIRECTORY");
-  const std::string path =
-      fmt::format("{}/lanternhall-keeper-{:016x}", given ? given : "/dev/shm", name);
-  Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
-  struct stat status {};
-  struct statfs system {};
-  if (fstat(file.get(), &status) != 0 || status.st_uid != geteuid() ||
-      fstatfs(file.get(), &system) != 0 || system.f_type != TMPFS_MAGIC ||
-      posix_fallocate(file.get(), 0, kMarkBytes) != 0)
-    return std::nullopt;
-  return CommitMark(std::move(file));
+  std::optional<Descriptor> file = open_in_memory(fmt::format("keeper-{:016x}", name), kMarkBytes);
+  return file ? std::optional(CommitMark(std::move(*file))) : std::nullopt;
 }
 
 std::optional<CommitMark::Note> CommitMark::read() const {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/keeper/wire/channel.h"
+#include "runtime/keeper/machine_memory.h"
 #include "runtime/keeper/shard.h"
 #include "runtime/os/entropy.h"
 
@@ -183,14 +184,11 @@ ServerConfig Service::config_for(const ServiceOptions& options) {
   is_copy_ = writer_.is_copy() && !is_ordered;
   const bool restore = is_ordered || (writer_.is_backup() && !has_partners_);
   if (is_copy_ && !has_partners_ && !restore) throw Copied();
-  uint64_t custody = 0;
-  if (has_partners_) {
-    const Secret names = real_suite().derive(secret_, "lanternhall 1 commit marks");
-    custody = writer_.mark_commits_in_memory(
-        real_suite().short_hash(names, encode(static_cast<uint8_t>(options.server))));
-  } else {
-    writer_.mark_commits_on_disk();
-  }
+  if (!has_partners_) writer_.mark_commits_on_disk();
+  const Secret names = real_suite().derive(secret_, "lanternhall 1 commit marks");
+  const uint64_t name =
+      real_suite().short_hash(names, encode(static_cast<uint8_t>(options.server)));
+  const uint64_t custody = writer_.mark_commits_in_memory(name);
   if (!is_copy_) writer_.adopt();
   began_empty_ = !owner;
   if (began_empty_ && !has_partners_) writer_.finalise(this_release());
@@ -214,6 +212,7 @@ ServerConfig Service::config_for(const ServiceOptions& options) {
               std::filesystem::exists(former) ? std::optional(load_key(former)) : std::nullopt,
           .is_copy = is_copy_ && !restore,
           .custody = custody,
+          .memory = map_host_notes(name),
           .limits = limits,
           .reports_activity = options.reports_activity,
           .commons = commons_};

@@ -63,14 +63,14 @@ std::optional<PublicKey> SqliteWriter::owner() {
 }
 
 void SqliteWriter::mark_commits_on_disk() {
-  const auto note = mark_.emplace(CommitMark::beside(file_)).read();
+  const auto note = disk_mark_.emplace(CommitMark::beside(file_)).read();
   if (note && note->commit.number > commits_.last.number)
     throw Damaged(file_.filename().native() + "-wal lacks commits that were synced");
 }
 
 uint64_t SqliteWriter::mark_commits_in_memory(uint64_t name) {
-  mark_ = CommitMark::in_memory(name);
-  const auto note = mark_ ? mark_->read() : std::nullopt;
+  memory_mark_ = CommitMark::in_memory(name);
+  const auto note = memory_mark_ ? memory_mark_->read() : std::nullopt;
   if (!note || (note->commit != commits_.last && note->commit != commits_.marked))
     return custody_ = random_tag();
   commits_.marked = note->commit;
@@ -147,7 +147,8 @@ void SqliteWriter::commit_waiting() {
     commits_.last = {commits_.last.number + 1, random_tag()};
     put(put_fact_, kCommitsFact, encode(commits_));
     database_.execute("COMMIT");
-    if (mark_) mark_->write({commits_.last, custody_});
+    if (disk_mark_) disk_mark_->write({commits_.last});
+    if (memory_mark_) memory_mark_->write({commits_.last, custody_});
     commits_.marked = commits_.last;
   } catch (const std::runtime_error& error) {
     database_.roll_back();

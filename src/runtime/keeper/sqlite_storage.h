@@ -56,7 +56,7 @@ class SqliteWriter {
   }
   // A lone server has no partner to show it a loss. Throws Damaged if a marked commit is missing.
   void mark_commits_on_disk();
-  // For one of three. Gives ServerConfig::custody.
+  // Gives ServerConfig::custody.
   uint64_t mark_commits_in_memory(uint64_t name);
 
   // From any thread.
@@ -94,7 +94,8 @@ class SqliteWriter {
   Database::Statement put_head_;
   Database::Statement put_fact_;
   Commits commits_;
-  std::optional<CommitMark> mark_;
+  std::optional<CommitMark> disk_mark_;
+  std::optional<CommitMark> memory_mark_;
   uint64_t custody_ = 0;
   RateLimit commit_allowance_;
   OnWritten on_change_;

@@ -7,7 +7,6 @@
 
 #include "core/crypto/cipher_suite.h"
 #include "core/crypto/spelling.h"
-#include "core/membership/ledger.h"
 #include "runtime/os/entropy.h"
 #include "runtime/os/or_throw.h"
 #include "runtime/os/turn_lock.h"
@@ -81,7 +80,7 @@ class Errand final : CallSession::Listener {
     if (const auto* change = std::get_if<StateChanged>(&event)) on_state(*change);
     if (const auto* stop = std::get_if<JoinRefused>(&event)) {
       is_stopped_ = true;
-      is_displaced_ = stop->why == control::explain(control::Verdict::kStaleIncarnation);
+      is_displaced_ = stop->cause == Cause::kJoinedElsewhere;
       trouble_ = stop->why;
     }
     if (std::holds_alternative<Acked>(event)) ++answered_;
@@ -93,7 +92,9 @@ class Errand final : CallSession::Listener {
   void on_state(const StateChanged& change) {
     if (!change.why.empty() && !is_stopped_) trouble_ = change.why;
     if (change.state == PeerState::kWaiting) {
-      refusal_ = "that key is not the owner's, nor that of a moderator who has been in the call";
+      refusal_ =
+          "the door is closed, and that key has never been in the call. If it is the owner's, join "
+          "with it once and have a moderator admit it";
       return leave();
     }
     const bool reopens = !requests_.empty() && requests_[0].kind == RequestKind::kReopen;
@@ -110,7 +111,7 @@ class Errand final : CallSession::Listener {
   }
   uint64_t taken_through() const override { return UINT64_MAX; }
   void on_media(std::string_view /*speaker*/, const rtp::Delivery& /*delivery*/) override {}
-  void on_warning(const std::string& /*text*/) override {}
+  void on_warning(const Reason& /*what*/) override {}
   void on_ended() override { loop_.stop(); }
 
   std::vector<Request> requests_;

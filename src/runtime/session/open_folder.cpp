@@ -44,7 +44,7 @@ std::string login_name() {
 }
 
 Located locate_and_warn(const std::vector<HostPort>& names, const Address& bound,
-                        std::vector<std::string>& warnings) {
+                        std::vector<Reason>& warnings) {
   Located servers = locate_rendezvous(names, bound);
   warnings.insert(warnings.end(), servers.failures.begin(), servers.failures.end());
   return servers;
@@ -76,17 +76,18 @@ std::vector<HostPort> as_many_as_fit(std::vector<HostPort> servers,
 
 // Makes `invite` that of the earlier call. `located` are the given servers, and then the invite's.
 void return_to(const Invite& earlier, bool were_drawn, const Address& bound, Invite& invite,
-               Located& located, std::vector<std::string>& warnings) {
+               Located& located, std::vector<Reason>& warnings) {
   const std::vector<HostPort> given = std::exchange(invite, earlier).rendezvous;
   if (!were_drawn)  // a call stays in its group
     invite.rendezvous = as_many_as_fit(known_and_given(earlier.rendezvous, given), given);
   if (invite.rendezvous != given) located = locate_rendezvous(invite.rendezvous, bound);
   warnings.emplace_back(
+      Cause::kEarlierCall,
       "this is the call that you started earlier. For a new one, give a new --state-dir");
   if (were_drawn || std::ranges::is_permutation(invite.rendezvous, given)) return;
   std::vector<std::string> names;
   for (const HostPort& server : invite.rendezvous) names.push_back(to_string(server));
-  warnings.push_back(
+  warnings.emplace_back(
       fmt::format("members may still be at the call's earlier rendezvous, so it uses {}",
                   fmt::join(names, ",")));
 }
@@ -153,17 +154,17 @@ std::string damage_in(const StateFolder& folder) {
 }
 
 void warn_of_folder(const std::string& given, const StateFolder& folder,
-                    std::vector<std::string>& warnings) {
+                    std::vector<Reason>& warnings) {
   if (given.starts_with('~') || given.find("://") != std::string::npos) {
-    warnings.push_back(printable(fmt::format("'{}' is taken as a path, so the state folder is {}",
-                                             given, folder.path().native())));
+    warnings.emplace_back(printable(fmt::format(
+        "'{}' is taken as a path, so the state folder is {}", given, folder.path().native())));
   }
-  if (folder.damaged_records() > 0) warnings.push_back(damage_in(folder));
+  if (folder.damaged_records() > 0) warnings.emplace_back(damage_in(folder));
 }
 
-void warn_of_key(const fs::path& key, std::vector<std::string>& warnings) {
+void warn_of_key(const fs::path& key, std::vector<Reason>& warnings) {
   if ((fs::status(key).permissions() & fs::perms::others_read) == fs::perms::none) return;
-  warnings.push_back(printable(fmt::format(
+  warnings.emplace_back(printable(fmt::format(
       "other users can read the identity file {}, and its mode cannot be changed", key.native())));
 }
 
@@ -196,7 +197,7 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   std::string name = name_in(options);
   const std::string region = label("region", options.region);
   const std::vector<HostPort> given = invite.rendezvous;
-  std::vector<std::string> warnings;
+  std::vector<Reason> warnings;
   // For `join` the folder may know others, which a silent name must not hold up.
   Located servers = joins ? Located{} : locate_and_warn(given, bound, warnings);
   if (!joins) require_one(servers);
@@ -249,7 +250,7 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   membership.stored.mark = mark_of(folder, invite.call, membership.profile.member);
   SwitchFile switch_file(folder.path(), switches);
   const Bytes encoded = encode(membership.profile);
-  if (membership.has_forked) warnings.push_back(branch_kept_in(folder.keep_copy(encoded)));
+  if (membership.has_forked) warnings.emplace_back(branch_kept_in(folder.keep_copy(encoded)));
   membership.starts_over ? folder.start_over(encoded) : folder.set_profile(encoded);
   if (!joins && options.state_dir.empty()) note_start(invite.call, name);
 

@@ -47,71 +47,72 @@ class Cast {
   Cast(const CallPlan& plan, Agenda& agenda, Network& network, Stage& stage)
       : plan_(plan), agenda_(agenda), network_(network), stage_(stage) {}
 
-  Seat size() const { return static_cast<Seat>(actors_.size()); }
-  const Actor& operator[](Seat seat) const { return actors_[seat]; }
-  std::string_view name(Seat seat) const;
-  Seat named(std::string_view name) const;
+  NodeId size() const { return static_cast<NodeId>(actors_.size()); }
+  const Actor& operator[](NodeId node) const { return actors_[node]; }
+  std::string_view name(NodeId node) const;
+  NodeId named(std::string_view name) const;
   // By a mute that has been applied, or by a mute or a kick that a host may be obeying and cannot
   // yet acknowledge.
-  bool is_silenced(Seat seat) const;
+  bool is_silenced(NodeId node) const;
   // Rises whenever who may hold a floor could have changed.
   uint64_t revision() const { return revision_; }
 
-  // The `count` eligible seats that rank first under `draw`. A seat's rank does not depend on who
+  // The `count` eligible nodes that rank first under `draw`. A node's rank does not depend on who
   // else is eligible, so machines whose views differ a little mostly still agree.
-  std::vector<Seat> pick(uint64_t draw, size_t count,
-                         const std::function<bool(Seat)>& eligible) const;
-  Seat pick_one(uint64_t draw, const std::function<bool(Seat)>& eligible) const;
+  std::vector<NodeId> pick(uint64_t draw, size_t count,
+                           const std::function<bool(NodeId)>& eligible) const;
+  NodeId pick_one(uint64_t draw, const std::function<bool(NodeId)>& eligible) const;
 
-  // Takes a seat for a newcomer, which start() then runs.
-  Seat add(const MemberPlan& newcomer);
-  void start(Seat seat);
+  // Adds a node for a newcomer, which start() then runs.
+  NodeId add(const MemberPlan& newcomer);
+  void start(NodeId node);
   // For its next runs.
-  void give_invite(Seat seat, const Secret& secret) { actors_[seat].secret = secret; }
-  void kill(Seat seat, DiskFate disk = DiskFate::kIntact,
+  void give_invite(NodeId node, const Secret& secret) { actors_[node].secret = secret; }
+  void kill(NodeId node, DiskFate disk = DiskFate::kIntact,
             std::optional<Duration> restart_after = std::nullopt);
-  void pause(Seat seat, Duration length);
-  void resume(Seat seat);
-  void leave(Seat seat);
-  void give_notice(Seat seat, Notice notice);
+  void pause(NodeId node, Duration length);
+  void resume(NodeId node);
+  void leave(NodeId node);
+  void give_notice(NodeId node, Notice notice);
   // Gives the request its id. 0 if the member cannot take requests now.
-  RequestId submit(Seat seat, Request request);
+  RequestId submit(NodeId node, Request request);
 
-  void impair(Seat seat, TroubleId id, const Impairment& impairment, Duration length);
-  void partition(Seat seat, TroubleId id, bool one_way, Duration length, bool keeps_servers = false,
-                 uint8_t lost_servers = 0);
-  void block(Seat seat, TroubleId id, Seat receiver, Duration length);
+  void impair(NodeId node, TroubleId id, const Impairment& impairment, Duration length);
+  void partition(NodeId node, TroubleId id, bool one_way, Duration length,
+                 bool keeps_servers = false, uint8_t lost_servers = 0);
+  void block(NodeId node, TroubleId id, NodeId receiver, Duration length);
   // The busiest TURN server stops for so long.
   void stop_turn(Duration length);
-  void roam(Seat seat, TroubleId id, Duration length);
-  void start_bulk(Seat seat, TroubleId id, Direction direction, Duration length, Occasion occasion);
-  void end_trouble(Seat seat, TroubleId id);
+  void roam(NodeId node, TroubleId id, Duration length);
+  void start_bulk(NodeId node, TroubleId id, Direction direction, Duration length,
+                  Occasion occasion);
+  void end_trouble(NodeId node, TroubleId id);
 
-  void on_event(Time now, Seat seat, const Event& event);
+  void on_event(Time now, NodeId node, const Event& event);
 
  private:
   struct OpenOrder {
-    Seat from;
+    NodeId from;
     uint32_t run;
     RequestId request;
-    Seat target;
+    NodeId target;
     Time binds_at;
   };
 
-  void note_order(Seat seat, const Request& request);
-  void on_answered(Seat seat, RequestId request);
+  void note_order(NodeId node, const Request& request);
+  void on_answered(NodeId node, RequestId request);
   // Tells the stage of each link's waits, for as long as they can change.
   void watch_links();
-  void trouble_began(Seat seat, TroubleId id, std::string_view what, Duration length);
+  void trouble_began(NodeId node, TroubleId id, std::string_view what, Duration length);
   // Also of its housemates, whose uplink is the same.
-  void report_access(Seat seat);
-  void on_turned_away(Seat seat, Time now, std::string_view why);
-  void on_waiting(Seat seat, Time now);
+  void report_access(NodeId node);
+  void on_turned_away(NodeId node, Time now, Cause cause);
+  void on_waiting(NodeId node, Time now);
   std::optional<Secret> code_for(const Actor& actor) const;
   void on_applied(const Applied& applied);
   // The task is dropped if the member restarts first.
-  void in_this_run(Seat seat, Time when, std::function<void()> task);
-  void stop_later(Seat seat, Time when);
+  void in_this_run(NodeId node, Time when, std::function<void()> task);
+  void stop_later(NodeId node, Time when);
 
   const CallPlan& plan_;
   Agenda& agenda_;

@@ -34,13 +34,13 @@ class Director {
     sources_.capture(now);
   }
 
-  void on_trace(Time now, Seat seat, const Trace& step) { incidents_.on_trace(now, seat, step); }
-  void on_event(Time now, Seat seat, const Event& event) {
-    sources_.on_event(now, seat, event);
+  void on_trace(Time now, NodeId node, const Trace& step) { incidents_.on_trace(now, node, step); }
+  void on_event(Time now, NodeId node, const Event& event) {
+    sources_.on_event(now, node, event);
     if (const auto* refused = std::get_if<Refused>(&event)) {
-      incidents_.on_refused(seat, refused->request);
+      incidents_.on_refused(node, refused->request);
     }
-    cast_.on_event(now, seat, event);
+    cast_.on_event(now, node, event);
   }
 
   // For acting outside the scenario, as when a member's machine has died. Call run() first.

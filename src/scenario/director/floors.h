@@ -14,11 +14,11 @@ class Floors {
   // The scenario's own changes: to the host when the measured time starts, and then at random.
   void schedule_changes();
   // A member who holds another floor trades it for this one.
-  void give(uint32_t floor, Seat seat);
-  Seat holder(uint32_t floor) const { return floors_[floor].holder; }
+  void give(uint32_t floor, NodeId node);
+  NodeId holder(uint32_t floor) const { return floors_[floor].holder; }
   // Picks the draw for its next holder, so copies of a director must agree on it.
   uint64_t& changes(uint32_t floor) { return floors_[floor].changes; }
-  bool is_speaker(Seat seat) const;
+  bool is_speaker(NodeId node) const;
 
   // Passes on any floor whose holder can no longer speak.
   void review();
@@ -26,16 +26,16 @@ class Floors {
 
  private:
   struct Floor {
-    Seat holder = kNoSeat;
+    NodeId holder = kNoNode;
     uint64_t changes = 0;
   };
 
   void schedule_change(uint32_t floor, Random random);
   void pass_on(uint32_t floor);
-  void hand_over(uint32_t floor, Seat seat);
-  bool is_present(Seat seat) const;
-  bool is_in_touch(Seat seat) const;
-  bool can_speak(Seat seat) const;
+  void hand_over(uint32_t floor, NodeId node);
+  bool is_present(NodeId node) const;
+  bool is_in_touch(NodeId node) const;
+  bool can_speak(NodeId node) const;
   uint64_t main_side() const;
 
   const CallPlan& plan_;

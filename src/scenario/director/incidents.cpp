@@ -124,14 +124,14 @@ void Incidents::begin_round(const std::shared_ptr<Round>& round) {
       spread(n, [this, round] { bring_newcomer(*round); });
     }
   } else if (incident.over_s <= 0) {
-    strike(*round, incident.who == Who::kAll ? cast_.size() : incident.count, kNoSeat);
+    strike(*round, incident.who == Who::kAll ? cast_.size() : incident.count, kNoNode);
   } else if (incident.who == Who::kAll) {
-    for (Seat seat = 0; seat < cast_.size(); ++seat) {
-      spread(seat, [this, round, seat] { strike(*round, 1, seat); });
+    for (NodeId node = 0; node < cast_.size(); ++node) {
+      spread(node, [this, round, node] { strike(*round, 1, node); });
     }
   } else {
     for (uint32_t n = 0; n < incident.count; ++n) {
-      spread(n, [this, round] { strike(*round, 1, kNoSeat); });
+      spread(n, [this, round] { strike(*round, 1, kNoNode); });
     }
   }
 }
@@ -142,13 +142,13 @@ void Incidents::bring_newcomer(const Round& round) {
                                     : plan_.draw_member(cast_.size());
   member.region = incident.region.value_or(member.region);
   member.keeps_region = incident.region.has_value();
-  const Seat seat = cast_.add(member);
-  stage_.struck(round.occasion, seat, check::Blow::kJoins);
-  cast_.start(seat);
+  const NodeId node = cast_.add(member);
+  stage_.struck(round.occasion, node, check::Blow::kJoins);
+  cast_.start(node);
 }
 
 void Incidents::take_rendezvous_down(const Round& round) {
-  stage_.struck(round.occasion, kNoSeat, check::Blow::kDisturbs);
+  stage_.struck(round.occasion, kNoNode, check::Blow::kDisturbs);
   const Outage outage = draw_outage(plan_.scenario(), round.incident, round.seed, agenda_.now());
   for (const size_t server : outage.servers) {
     ++outages_[server];
@@ -164,89 +164,89 @@ void Incidents::take_rendezvous_down(const Round& round) {
 }
 
 void Incidents::take_turn_down(const Round& round) {
-  stage_.struck(round.occasion, kNoSeat, check::Blow::kDisturbs);
+  stage_.struck(round.occasion, kNoNode, check::Blow::kDisturbs);
   Random draws(derive(round.seed, {kVictim}));
   cast_.stop_turn(from_seconds(round.incident.for_s.draw(draws)));
 }
 
-void Incidents::put_to_sleep(Seat seat, Duration length) {
-  cast_.give_notice(seat, Notice::kAboutToSleep);
+void Incidents::put_to_sleep(NodeId node, Duration length) {
+  cast_.give_notice(node, Notice::kAboutToSleep);
   agenda_.after(kNoticeOfSleep, [=, this] {
-    cast_.pause(seat, length);
-    tell_of_new_network(seat, length);
+    cast_.pause(node, length);
+    tell_of_new_network(node, length);
   });
 }
 
-void Incidents::tell_of_new_network(Seat seat, Duration after) {
-  agenda_.after(after, [=, this] { cast_.give_notice(seat, Notice::kNetworkChanged); });
+void Incidents::tell_of_new_network(NodeId node, Duration after) {
+  agenda_.after(after, [=, this] { cast_.give_notice(node, Notice::kNetworkChanged); });
 }
 
-Seat Incidents::newest() const {
-  for (Seat seat = cast_.size(); seat-- > 0;) {
-    if (cast_[seat].is_active()) return seat;
+NodeId Incidents::newest() const {
+  for (NodeId node = cast_.size(); node-- > 0;) {
+    if (cast_[node].is_active()) return node;
   }
-  return kNoSeat;
+  return kNoNode;
 }
 
-void Incidents::on_trace(Time now, Seat seat, const Trace& step) {
+void Incidents::on_trace(Time now, NodeId node, const Trace& step) {
   if (step.kind == TraceKind::kVotersChanged) note_voters(now, step.voters);
-  saboteur_.on_trace(now, seat, step);
+  saboteur_.on_trace(now, node, step);
 }
 
 void Incidents::note_voters(Time now, std::span<const MemberId> voters) {
-  const Seat lone = voters.size() == 1 ? stage_.seat_of(voters.front()) : kNoSeat;
+  const NodeId lone = voters.size() == 1 ? stage_.node_of(voters.front()) : kNoNode;
   lone_voters_[now] = lone;
-  const bool shrank = lone != kNoSeat && voters_.size() == 2;
-  deserter_ = shrank ? voters_[voters_[0] == lone ? 1 : 0] : kNoSeat;
+  const bool shrank = lone != kNoNode && voters_.size() == 2;
+  deserter_ = shrank ? voters_[voters_[0] == lone ? 1 : 0] : kNoNode;
   voters_.clear();
-  for (const MemberId voter : voters) voters_.push_back(stage_.seat_of(voter));
+  for (const MemberId voter : voters) voters_.push_back(stage_.node_of(voter));
 }
 
 // A set of voters is on disk a little before it is traced, and some disks get it a little after.
-bool Incidents::was_lone_voter(Seat seat, Time when) const {
+bool Incidents::was_lone_voter(NodeId node, Time when) const {
   constexpr Duration kMargin = 500ms;
   auto change = lone_voters_.upper_bound(when - kMargin);
   if (change != lone_voters_.begin()) --change;
   return std::any_of(change, lone_voters_.upper_bound(when + kMargin),
-                     [&](const auto& lone) { return lone.second == seat; });
+                     [&](const auto& lone) { return lone.second == node; });
 }
 
-DiskFate Incidents::fate_of_disk(const Incident& incident, Seat seat) const {
+DiskFate Incidents::fate_of_disk(const Incident& incident, NodeId node) const {
   const Time now = agenda_.now();
   // A voter that was deserted must acknowledge nothing from its disk alone.
-  const bool deserted = deserter_ != kNoSeat && !cast_[deserter_].unwanted;
-  const bool alone = (was_lone_voter(seat, now) && !deserted) ||
-                     (incident.disk == DiskFate::kOld && was_lone_voter(seat, now - kOldDiskAge));
+  const bool deserted = deserter_ != kNoNode && !cast_[deserter_].unwanted;
+  const bool alone = (was_lone_voter(node, now) && !deserted) ||
+                     (incident.disk == DiskFate::kOld && was_lone_voter(node, now - kOldDiskAge));
   return incident.spare_lone_voter && alone ? DiskFate::kIntact : incident.disk;
 }
 
-Seat Incidents::head() const { return stage_.host() != kNoSeat ? stage_.host() : stage_.root(); }
+NodeId Incidents::head() const { return stage_.host() != kNoNode ? stage_.host() : stage_.root(); }
 
-bool Incidents::plays_role(Who who, Seat seat) const {
-  const bool hosts = seat == head();
+bool Incidents::plays_role(Who who, NodeId node) const {
+  const bool hosts = node == head();
   switch (who) {
     case Who::kHost:
       return hosts;
     case Who::kRelay:
-      return !hosts && seat != stage_.root() && stage_.has_children(seat);
+      return !hosts && node != stage_.root() && stage_.has_children(node);
     case Who::kLeaf:
-      return !hosts && !stage_.has_children(seat);
+      return !hosts && !stage_.has_children(node);
     case Who::kSpeaker:
-      return floors_.is_speaker(seat);
+      return floors_.is_speaker(node);
     case Who::kVoter:
       // Where the servers hold the only seat, any member stores the log and may host next.
-      return seat != stage_.host() &&
-             (stage_.is_voter(seat) || plan_.scenario().council == CouncilPolicy::kServers);
+      return node != stage_.host() &&
+             (stage_.is_voter(node) || plan_.scenario().council == CouncilPolicy::kServers);
     default:
       return true;
   }
 }
 
-bool Incidents::is_eligible(const Round& round, Seat seat) const {
+bool Incidents::is_eligible(const Round& round, NodeId node) const {
   const Incident& incident = round.incident;
-  const Actor& actor = cast_[seat];
+  const Actor& actor = cast_[node];
   if (incident.region && *incident.region != actor.plan.region) return false;
-  if (std::ranges::find(round.struck, seat) != round.struck.end()) return false;
+  if (std::ranges::find(round.struck, node) != round.struck.end()) return false;
 
   // An outage takes the sleeping too, and a link stays in trouble while its machine restarts.
   if (incident.who == Who::kAll && incident.action == Action::kKill) return actor.is_up();
@@ -254,31 +254,31 @@ bool Incidents::is_eligible(const Round& round, Seat seat) const {
     return actor.presence != Presence::kGone;
   }
   if (!actor.is_active()) return false;
-  if (incident.action == Action::kTransferHost) return seat == stage_.host();
+  if (incident.action == Action::kTransferHost) return node == stage_.host();
 
   const bool moves = incident.action == Action::kMove ||
                      (incident.action == Action::kSabotage && incident.who != Who::kHost);
-  if (moves && (seat == stage_.host() || seat == stage_.root())) return false;
+  if (moves && (node == stage_.host() || node == stage_.root())) return false;
   if (incident.action == Action::kMove && incident.to == MoveTarget::kNewest) {
-    if (seat == newest() || stage_.parent_of(seat) == newest()) return false;
+    if (node == newest() || stage_.parent_of(node) == newest()) return false;
   }
-  return plays_role(incident.who, seat);
+  return plays_role(incident.who, node);
 }
 
-void Incidents::strike(Round& round, size_t count, Seat only) {
-  const std::vector<Seat> victims = cast_.pick(derive(round.seed, {kRank}), count, [&](Seat seat) {
-    return (only == kNoSeat || seat == only) && is_eligible(round, seat);
-  });
+void Incidents::strike(Round& round, size_t count, NodeId only) {
+  const std::vector<NodeId> victims = cast_.pick(
+      derive(round.seed, {kRank}), count,
+      [&](NodeId node) { return (only == kNoNode || node == only) && is_eligible(round, node); });
   // The checker sees the tree as it was before any of these blows.
-  for (const Seat victim : victims) {
+  for (const NodeId victim : victims) {
     round.struck.push_back(victim);
     if (round.incident.action == Action::kSabotage || !cast_[victim].is_up()) continue;
     stage_.struck(round.occasion, victim, blow_of(round.incident.action));
   }
-  for (const Seat victim : victims) hit(round, victim);
+  for (const NodeId victim : victims) hit(round, victim);
 }
 
-void Incidents::hit(const Round& round, Seat victim) {
+void Incidents::hit(const Round& round, NodeId victim) {
   const Incident& incident = round.incident;
   Random draws(derive(round.seed, {kVictim, victim}));
   const TroubleId trouble = derive(round.seed, {kTrouble});

@@ -35,8 +35,8 @@ class Incidents {
         saboteur_(agenda, cast, stage) {}
 
   void schedule();
-  void on_trace(Time now, Seat seat, const Trace& step);
-  void on_refused(Seat seat, RequestId request) { saboteur_.on_refused(seat, request); }
+  void on_trace(Time now, NodeId node, const Trace& step);
+  void on_refused(NodeId node, RequestId request) { saboteur_.on_refused(node, request); }
 
  private:
   // One round of one incident. Its victims may be struck at different times.
@@ -44,26 +44,26 @@ class Incidents {
     Occasion occasion;
     const Incident& incident;
     uint64_t seed;
-    std::vector<Seat> struck;
+    std::vector<NodeId> struck;
   };
 
   void schedule_round(uint32_t position, uint32_t number);
   void begin_round(const std::shared_ptr<Round>& round);
-  void strike(Round& round, size_t count, Seat only);
+  void strike(Round& round, size_t count, NodeId only);
   void bring_newcomer(const Round& round);
   void take_rendezvous_down(const Round& round);
   void take_turn_down(const Round& round);
-  void put_to_sleep(Seat seat, Duration length);
-  void tell_of_new_network(Seat seat, Duration after);
+  void put_to_sleep(NodeId node, Duration length);
+  void tell_of_new_network(NodeId node, Duration after);
   void note_voters(Time now, std::span<const MemberId> voters);
-  bool was_lone_voter(Seat seat, Time when) const;
-  DiskFate fate_of_disk(const Incident& incident, Seat seat) const;
+  bool was_lone_voter(NodeId node, Time when) const;
+  DiskFate fate_of_disk(const Incident& incident, NodeId node) const;
   // The host, or the root while there is none.
-  Seat head() const;
-  bool plays_role(Who who, Seat seat) const;
-  bool is_eligible(const Round& round, Seat seat) const;
-  void hit(const Round& round, Seat victim);
-  Seat newest() const;
+  NodeId head() const;
+  bool plays_role(Who who, NodeId node) const;
+  bool is_eligible(const Round& round, NodeId node) const;
+  void hit(const Round& round, NodeId victim);
+  NodeId newest() const;
 
   const CallPlan& plan_;
   Agenda& agenda_;
@@ -73,9 +73,9 @@ class Incidents {
   Stage& stage_;
   Saboteur saboteur_;
   std::array<int, kRendezvousServers> outages_{};
-  std::map<Time, Seat> lone_voters_;  // from each change of voters; kNoSeat if there are several
-  std::vector<Seat> voters_;
-  Seat deserter_ = kNoSeat;  // the voter that left the present one alone
+  std::map<Time, NodeId> lone_voters_;  // from each change of voters; kNoNode if there are several
+  std::vector<NodeId> voters_;
+  NodeId deserter_ = kNoNode;  // the voter that left the present one alone
 };
 
 }  // namespace lanternhall::scenario

@@ -6,15 +6,15 @@ namespace lanternhall::scenario {
 namespace {
 
 constexpr double kKickShare = 0.1;
-constexpr Seat kModerator = 0;
+constexpr NodeId kModerator = 0;
 constexpr Duration kBetweenLooksAtLobby = 1s;
 constexpr double kTurnedAwayShare = 0.15;
 
 }  // namespace
 
 void Routine::schedule() {
-  for (Seat seat = 0; seat < plan_.founders(); ++seat) {
-    agenda_.at(plan_.arrival(seat), [this] { someone_joins(Random(0)); });
+  for (NodeId node = 0; node < plan_.founders(); ++node) {
+    agenda_.at(plan_.arrival(node), [this] { someone_joins(Random(0)); });
   }
   const CallGroup& group = plan_.group();
   uint64_t stream = 0;
@@ -42,34 +42,34 @@ void Routine::repeat(double per_minute, Happening happening, Random random, Time
   });
 }
 
-Seat Routine::anyone(Random& draws) const {
-  return cast_.pick_one(draws.next(), [this](Seat seat) { return cast_[seat].is_active(); });
+NodeId Routine::anyone(Random& draws) const {
+  return cast_.pick_one(draws.next(), [this](NodeId node) { return cast_[node].is_active(); });
 }
 
-void Routine::chat(Seat seat) {
-  if (seat == kNoSeat) return;
-  cast_.submit(seat, {.text = fmt::format("message {} from {}", cast_[seat].last_request + 1,
-                                          cast_.name(seat))});
+void Routine::chat(NodeId node) {
+  if (node == kNoNode) return;
+  cast_.submit(node, {.text = fmt::format("message {} from {}", cast_[node].last_request + 1,
+                                          cast_.name(node))});
 }
 
 void Routine::someone_chats(Random draws) { chat(anyone(draws)); }
 
 // With the moderator away, another member tries, and should be refused.
-Seat Routine::moderator(Random& draws) const {
-  const Seat stand_in = anyone(draws);
-  return cast_[kModerator].is_active() ? kModerator : stand_in;
+NodeId Routine::moderator(Random& draws) const {
+  const NodeId substitute = anyone(draws);
+  return cast_[kModerator].is_active() ? kModerator : substitute;
 }
 
 void Routine::someone_orders(Random draws) {
-  const Seat from = moderator(draws);
-  const Seat muted = cast_.pick_one(
-      draws.next(), [this](Seat seat) { return cast_[seat].is_active() && cast_[seat].muted; });
-  const Seat other = cast_.pick_one(
-      draws.next(), [&](Seat seat) { return cast_[seat].is_active() && seat != from; });
+  const NodeId from = moderator(draws);
+  const NodeId muted = cast_.pick_one(
+      draws.next(), [this](NodeId node) { return cast_[node].is_active() && cast_[node].muted; });
+  const NodeId other = cast_.pick_one(
+      draws.next(), [&](NodeId node) { return cast_[node].is_active() && node != from; });
   const bool kick = draws.chance(kKickShare);
-  const bool unmute = !kick && muted != kNoSeat && draws.chance(0.5);
-  const Seat target = unmute ? muted : other;
-  if (target == kNoSeat) return;
+  const bool unmute = !kick && muted != kNoNode && draws.chance(0.5);
+  const NodeId target = unmute ? muted : other;
+  if (target == kNoNode) return;
   const RequestKind muting = unmute ? RequestKind::kUnmute : RequestKind::kMute;
   cast_.submit(from,
                {.kind = kick ? RequestKind::kKick : muting, .target = cast_[target].plan.name});
@@ -77,14 +77,14 @@ void Routine::someone_orders(Random draws) {
 
 void Routine::someone_chairs(Random draws) {
   using enum RequestKind;
-  const Seat chair = moderator(draws);
-  const Seat guest = anyone(draws);
-  if (guest == kNoSeat) return;
+  const NodeId chair = moderator(draws);
+  const NodeId guest = anyone(draws);
+  if (guest == kNoNode) return;
   const std::string name(cast_.name(guest));
   const auto word = [&](const auto& words) {
     return std::string(words[draws.below(words.size())]);
   };
-  const std::vector<std::pair<Seat, Request>> choices{
+  const std::vector<std::pair<NodeId, Request>> choices{
       {guest, {.kind = kRaiseHand}},
       {guest, {.kind = kRaiseHand}},
       {guest, {.kind = kLowerHand}},
@@ -103,13 +103,13 @@ void Routine::someone_chairs(Random draws) {
 
 // It goes on past the measured time, so that nobody is left there for good.
 void Routine::answer_lobby(Random draws) {
-  for (Seat seat = 0; seat < cast_.size(); ++seat) {
-    if (!cast_[seat].is_active() || !cast_[seat].waits) continue;
-    const Seat chair = moderator(draws);
+  for (NodeId node = 0; node < cast_.size(); ++node) {
+    if (!cast_[node].is_active() || !cast_[node].waits) continue;
+    const NodeId chair = moderator(draws);
     const RequestKind answer =
         draws.chance(kTurnedAwayShare) ? RequestKind::kTurnAway : RequestKind::kAdmit;
-    if (chair != kNoSeat && cast_[chair].unanswered < cast_.size())
-      cast_.submit(chair, {.kind = answer, .target = cast_[seat].plan.name});
+    if (chair != kNoNode && cast_[chair].unanswered < cast_.size())
+      cast_.submit(chair, {.kind = answer, .target = cast_[node].plan.name});
   }
   agenda_.after(kBetweenLooksAtLobby, [=, this] { answer_lobby(draws); });
 }
@@ -119,11 +119,11 @@ void Routine::someone_joins(Random /*draws*/) {
 }
 
 void Routine::someone_leaves(Random draws) {
-  if (const Seat seat = anyone(draws); seat != kNoSeat) cast_.leave(seat);
+  if (const NodeId node = anyone(draws); node != kNoNode) cast_.leave(node);
 }
 
 void Routine::someone_crashes(Random draws) {
-  if (const Seat seat = anyone(draws); seat != kNoSeat) cast_.kill(seat);
+  if (const NodeId node = anyone(draws); node != kNoNode) cast_.kill(node);
 }
 
 }  // namespace lanternhall::scenario

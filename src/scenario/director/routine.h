@@ -13,18 +13,18 @@ class Routine {
 
   void schedule();
   // Every message of a call is different, so that the checker can tell them apart.
-  void chat(Seat seat);
+  void chat(NodeId node);
 
  private:
   using Happening = void (Routine::*)(Random draws);
 
   void repeat(double per_minute, Happening happening, Random random, Time after);
-  Seat anyone(Random& draws) const;
+  NodeId anyone(Random& draws) const;
   void someone_chats(Random draws);
   void someone_orders(Random draws);
   void someone_chairs(Random draws);
   void answer_lobby(Random draws);
-  Seat moderator(Random& draws) const;
+  NodeId moderator(Random& draws) const;
   void someone_joins(Random draws);
   void someone_leaves(Random draws);
   void someone_crashes(Random draws);

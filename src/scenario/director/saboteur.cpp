@@ -18,7 +18,7 @@ Choice settle(Choice choice, Random& draws) {
 
 }  // namespace
 
-void Saboteur::begin(Occasion occasion, const Incident& incident, Seat mover, Random draws) {
+void Saboteur::begin(Occasion occasion, const Incident& incident, NodeId mover, Random draws) {
   const bool of_host = incident.who == Who::kHost;
   const Plot plot{.occasion = occasion,
                   .mover = mover,
@@ -37,9 +37,9 @@ void Saboteur::begin(Occasion occasion, const Incident& incident, Seat mover, Ra
   cast_.submit(mover, {.kind = of_host ? RequestKind::kTransferHost : RequestKind::kMove});
 }
 
-void Saboteur::on_refused(Seat seat, RequestId request) {
+void Saboteur::on_refused(NodeId node, RequestId request) {
   std::erase_if(plots_,
-                [&](const Plot& plot) { return plot.mover == seat && plot.request == request; });
+                [&](const Plot& plot) { return plot.mover == node && plot.request == request; });
 }
 
 std::optional<Phase> Saboteur::phase_reached(Plot& plot, const Trace& step) const {
@@ -70,12 +70,12 @@ std::optional<Phase> Saboteur::phase_reached(Plot& plot, const Trace& step) cons
   return std::nullopt;
 }
 
-void Saboteur::on_trace(Time now, Seat seat, const Trace& step) {
+void Saboteur::on_trace(Time now, NodeId node, const Trace& step) {
   for (auto plot = plots_.begin(); plot != plots_.end(); ++plot) {
-    if (plot->mover != seat) continue;
+    if (plot->mover != node) continue;
     const std::optional<Phase> phase = phase_reached(*plot, step);
     if (!phase || *phase < plot->phase) continue;
-    agenda_.at(now, [this, due = *plot, candidate = stage_.seat_of(step.other)] {
+    agenda_.at(now, [this, due = *plot, candidate = stage_.node_of(step.other)] {
       strike(due, candidate);
     });
     plots_.erase(plot);
@@ -83,22 +83,22 @@ void Saboteur::on_trace(Time now, Seat seat, const Trace& step) {
   }
 }
 
-void Saboteur::strike(const Plot& plot, Seat candidate) {
-  std::vector<Seat> doomed;
+void Saboteur::strike(const Plot& plot, NodeId candidate) {
+  std::vector<NodeId> doomed;
   if (plot.blow == Blow::kKillCandidate || plot.blow == Blow::kKillBoth) {
     doomed.push_back(candidate);
   }
   if (plot.blow == Blow::kKillOldParent || plot.blow == Blow::kKillBoth) {
     doomed.push_back(plot.old_parent);
   }
-  std::erase_if(doomed, [this](Seat seat) { return seat == kNoSeat || !cast_[seat].is_up(); });
+  std::erase_if(doomed, [this](NodeId node) { return node == kNoNode || !cast_[node].is_up(); });
 
   if (cast_[plot.mover].is_up() && std::ranges::find(doomed, plot.mover) == doomed.end()) {
     stage_.struck(plot.occasion, plot.mover, check::Blow::kDisturbs);
   }
-  for (const Seat seat : doomed) stage_.struck(plot.occasion, seat, check::Blow::kRemoves);
-  for (const Seat seat : doomed) cast_.kill(seat);
-  if (plot.blow == Blow::kDropAcks && candidate != kNoSeat) {
+  for (const NodeId node : doomed) stage_.struck(plot.occasion, node, check::Blow::kRemoves);
+  for (const NodeId node : doomed) cast_.kill(node);
+  if (plot.blow == Blow::kDropAcks && candidate != kNoNode) {
     cast_.block(candidate, plot.id, plot.mover, kDeafness);
   }
 }

@@ -16,25 +16,25 @@ class Saboteur {
   Saboteur(Agenda& agenda, Cast& cast, Stage& stage)
       : agenda_(agenda), cast_(cast), stage_(stage) {}
 
-  void begin(Occasion occasion, const Incident& incident, Seat mover, Random draws);
-  void on_trace(Time now, Seat seat, const Trace& step);
-  void on_refused(Seat seat, RequestId request);
+  void begin(Occasion occasion, const Incident& incident, NodeId mover, Random draws);
+  void on_trace(Time now, NodeId node, const Trace& step);
+  void on_refused(NodeId node, RequestId request);
 
  private:
   struct Plot {
     Occasion occasion;
-    Seat mover;
+    NodeId mover;
     bool of_host;
     Phase phase;
     Blow blow;
     TroubleId id;
     RequestId request;
-    Seat old_parent;
+    NodeId old_parent;
     std::optional<Generation> attempt;
   };
 
   std::optional<Phase> phase_reached(Plot& plot, const Trace& step) const;
-  void strike(const Plot& plot, Seat candidate);
+  void strike(const Plot& plot, NodeId candidate);
 
   Agenda& agenda_;
   Cast& cast_;

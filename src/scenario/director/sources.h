@@ -16,8 +16,8 @@ class Sources {
 
   Sources(const CallPlan& plan, Agenda& agenda, const Cast& cast, Stage& stage);
 
-  void floor_passed(uint32_t floor, Seat holder) { floors_[floor].holder = holder; }
-  void on_event(Time now, Seat seat, const Event& event);
+  void floor_passed(uint32_t floor, NodeId holder) { floors_[floor].holder = holder; }
+  void on_event(Time now, NodeId node, const Event& event);
   Time next_capture() const { return next_capture_; }
   // Makes all that is due.
   void capture(Time now);
@@ -27,13 +27,13 @@ class Sources {
     Time next_audio;
     Encoder encoder;
     Random random;
-    Seat holder = kNoSeat;
+    NodeId holder = kNoNode;
     Duration lag{};  // from the next packet's capture until its member has it
 
     Time audio_due() const { return next_audio + lag; }
   };
   struct Camera {
-    Seat seat;
+    NodeId node;
     Time next_silence;
     Encoder encoder;
   };
@@ -42,9 +42,9 @@ class Sources {
     Ceilings ceilings;
   };
 
-  void add_camera(Seat seat, Time now);
-  uint8_t floor_of(Seat seat) const;
-  const Ceilings& ceilings_of(Seat seat) const;
+  void add_camera(NodeId node, Time now);
+  uint8_t floor_of(NodeId node) const;
+  const Ceilings& ceilings_of(NodeId node) const;
   void capture_floor(Time now, uint8_t number);
   void capture_camera(Time now, Camera& camera);
 
@@ -55,8 +55,8 @@ class Sources {
   size_t audio_bytes_;
   std::vector<Floor> floors_;
   std::vector<Camera> cameras_;
-  Seat seats_equipped_;         // each seat before this one has its camera, if it is to have one
-  std::vector<Advice> advice_;  // by seat
+  NodeId nodes_equipped_;       // each node before this one has its camera, if it is to have one
+  std::vector<Advice> advice_;  // by node
   Time next_capture_;
 };
 

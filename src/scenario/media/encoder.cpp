@@ -29,12 +29,12 @@ void Encoder::want_keyframe(size_t layer) {
   if (layer < layers_.size()) layers_[layer].follows_on.reset();
 }
 
-void Encoder::capture(Time now, Seat speaker, uint8_t floor, const Ceilings& ceilings,
+void Encoder::capture(Time now, NodeId speaker, uint8_t floor, const Ceilings& ceilings,
                       Stage& stage) {
   constexpr double kLeastShare = 0.5;
   while (next_ <= now) {
     const uint32_t number = check::frame_number_at(next_, fps_);
-    for (size_t layer = 0; speaker != kNoSeat && layer < layers_.size(); ++layer) {
+    for (size_t layer = 0; speaker != kNoNode && layer < layers_.size(); ++layer) {
       const double share =
           layered_ && layer < ceilings.size() ? ceilings[layer] / layers_[layer].kbps : 1;
       if (share == 0) continue;

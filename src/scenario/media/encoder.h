@@ -21,8 +21,8 @@ class Encoder {
   Encoder(const CallGroup& group, double phase);
 
   Time next_capture() const { return next_; }
-  // Makes the frames that are due by `now`. With kNoSeat the moment passes in darkness.
-  void capture(Time now, Seat speaker, uint8_t floor, const Ceilings& ceilings, Stage& stage);
+  // Makes the frames that are due by `now`. With kNoNode the moment passes in darkness.
+  void capture(Time now, NodeId speaker, uint8_t floor, const Ceilings& ceilings, Stage& stage);
   void want_keyframe(size_t layer);
 
  private:
@@ -31,7 +31,7 @@ class Encoder {
     FrameSizes sizes;
     uint32_t last_keyframe = 0;
     // Any other frame has nothing to refer to, and must be a keyframe.
-    std::optional<std::pair<Seat, uint32_t>> follows_on;
+    std::optional<std::pair<NodeId, uint32_t>> follows_on;
   };
 
   Time frame_time(uint32_t number) const;

@@ -140,13 +140,13 @@ void AccessLink::count_capacity(Time now) {
   capacity_counted_ = now;
 }
 
-void AccessLink::begin_bulk(check::Seat owner, TroubleId id, Direction direction, Time now) {
+void AccessLink::begin_bulk(check::NodeId owner, TroubleId id, Direction direction, Time now) {
   count_capacity(now);
   const Duration jitter = transmission_time(direction, kJitterPackets * segment_bytes());
   bulk_.push_back({owner, id, direction, BulkFlow(now, jitter, Random(derive(id, {owner})))});
 }
 
-std::optional<BulkUse> AccessLink::bulk_use(check::Seat owner, TroubleId id, Time now) {
+std::optional<BulkUse> AccessLink::bulk_use(check::NodeId owner, TroubleId id, Time now) {
   count_capacity(now);
   for (const Bulk& bulk : bulk_) {
     if (bulk.owner != owner || bulk.id != id) continue;
@@ -156,7 +156,7 @@ std::optional<BulkUse> AccessLink::bulk_use(check::Seat owner, TroubleId id, Tim
   return std::nullopt;
 }
 
-void AccessLink::end_bulk(check::Seat owner, TroubleId id, Time now) {
+void AccessLink::end_bulk(check::NodeId owner, TroubleId id, Time now) {
   count_capacity(now);
   std::erase_if(bulk_, [&](const Bulk& bulk) { return bulk.owner == owner && bulk.id == id; });
 }

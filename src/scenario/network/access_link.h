@@ -43,10 +43,10 @@ class AccessLink {
   check::Waits waits(Time now) const;
   bool has_changing_waits() const { return !bulk_.empty() || kind_.trace_up || kind_.trace_down; }
 
-  void begin_bulk(check::Seat owner, TroubleId id, Direction direction, Time now);
+  void begin_bulk(check::NodeId owner, TroubleId id, Direction direction, Time now);
   // Nothing if there is no such flow. Flows with one id count the link's capacity once.
-  std::optional<BulkUse> bulk_use(check::Seat owner, TroubleId id, Time now);
-  void end_bulk(check::Seat owner, TroubleId id, Time now);
+  std::optional<BulkUse> bulk_use(check::NodeId owner, TroubleId id, Time now);
+  void end_bulk(check::NodeId owner, TroubleId id, Time now);
 
  private:
   struct Lane {
@@ -55,7 +55,7 @@ class AccessLink {
     Load load;
   };
   struct Bulk {
-    check::Seat owner;
+    check::NodeId owner;
     TroubleId id;
     Direction direction;
     BulkFlow flow;

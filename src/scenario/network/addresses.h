@@ -13,13 +13,13 @@ class PublicAddresses {
  public:
   explicit PublicAddresses(uint64_t seed) : salt_(static_cast<uint32_t>(seed)) {}
 
-  uint32_t of(Seat seat, uint8_t roams) const {
-    return kNet | (((uint32_t{roams} << 16 | seat) * kScatter + salt_) & kHostMask);
+  uint32_t of(NodeId node, uint8_t roams) const {
+    return kNet | (((uint32_t{roams} << 16 | node) * kScatter + salt_) & kHostMask);
   }
-  std::optional<Seat> owner(uint32_t ip) const {
+  std::optional<NodeId> owner(uint32_t ip) const {
     const uint32_t number = ((ip - salt_) * kGather) & kHostMask;
     if ((ip & ~kHostMask) != kNet || number >> 24 != 0) return std::nullopt;
-    return static_cast<Seat>(number);
+    return static_cast<NodeId>(number);
   }
 
  private:

@@ -9,7 +9,7 @@
 namespace lanternhall::scenario {
 namespace {
 
-constexpr uint32_t kPrivateNet = 10U << 24;  // 10.roams.seat.seat
+constexpr uint32_t kPrivateNet = 10U << 24;  // 10.roams.node.node
 constexpr uint32_t kRendezvousNet = 203U << 24 | 113U << 8 | 1;
 constexpr Duration kLanDelay = 1ms;
 constexpr Duration kServersLinkDelay = 1ms;
@@ -52,36 +52,36 @@ std::optional<size_t> Network::busiest_turn() const {
   return busiest - turns_.begin();
 }
 
-uint32_t Network::found_home(const LinkKind& kind, Seat seat, uint8_t roams, size_t rooms,
+uint32_t Network::found_home(const LinkKind& kind, NodeId node, uint8_t roams, size_t rooms,
                              Time now) {
-  homes_.push_back({.link = {kind, plan_.random(Purpose::kAccess, seat, 2 * uint64_t{roams}), now},
-                    .ip = addresses_.of(seat, roams),
-                    .rooms = std::vector(rooms, kNoSeat)});
+  homes_.push_back({.link = {kind, plan_.random(Purpose::kAccess, node, 2 * uint64_t{roams}), now},
+                    .ip = addresses_.of(node, roams),
+                    .rooms = std::vector(rooms, kNoNode)});
   return homes_.size() - 1;
 }
 
-NatBox Network::make_nat(const LinkKind& kind, Seat seat, uint8_t roams, size_t room,
+NatBox Network::make_nat(const LinkKind& kind, NodeId node, uint8_t roams, size_t room,
                          size_t rooms) const {
   return NatBox({kind.nat, kind.nat_ports},
-                plan_.random(Purpose::kAccess, seat, 2 * uint64_t{roams} + 3),
+                plan_.random(Purpose::kAccess, node, 2 * uint64_t{roams} + 3),
                 static_cast<uint16_t>(room), static_cast<uint16_t>(rooms));
 }
 
 void Network::add_member(const MemberPlan& member, Time now) {
   LANTERNHALL_REQUIRE(sites_.size() < kFirstRendezvous);
-  const auto seat = static_cast<Seat>(sites_.size());
+  const auto node = static_cast<NodeId>(sites_.size());
   const LinkKind& kind = plan_.scenario().links[member.link];
-  const uint32_t home = member.lives_with == kNoSeat
-                            ? found_home(kind, seat, 0, member.household, now)
+  const uint32_t home = member.lives_with == kNoNode
+                            ? found_home(kind, node, 0, member.household, now)
                             : sites_[member.lives_with].first_home;
-  std::vector<Seat>& rooms = homes_[home].rooms;
-  const auto room = std::ranges::find(rooms, kNoSeat);
+  std::vector<NodeId>& rooms = homes_[home].rooms;
+  const auto room = std::ranges::find(rooms, kNoNode);
   LANTERNHALL_REQUIRE(room != rooms.end());
-  *room = seat;
+  *room = node;
   sites_.push_back({.home = home,
                     .first_home = home,
-                    .nat = make_nat(kind, seat, 0, room - rooms.begin(), rooms.size()),
-                    .random = plan_.random(Purpose::kAccess, seat, 1),
+                    .nat = make_nat(kind, node, 0, room - rooms.begin(), rooms.size()),
+                    .random = plan_.random(Purpose::kAccess, node, 1),
                     .region = member.region,
                     .is_page = member.client != Client::kProgram});
 }
@@ -95,7 +95,7 @@ bool Network::are_housemates(Station a, Station b) const {
   return a != b && std::max(a, b) < sites_.size() && sites_[a].home == sites_[b].home;
 }
 
-std::optional<Way> Network::way_between(Seat a, Seat b) const {
+std::optional<Way> Network::way_between(NodeId a, NodeId b) const {
   const auto [kinder, harsher] = std::minmax(link(a).kind().nat, link(b).kind().nat);
   if (kinder == NatKind::kNone || harsher == NatKind::kCone || are_housemates(a, b))
     return Way::kConnection;
@@ -107,25 +107,25 @@ Station Network::station_at(Endpoint endpoint, Station sender) const {
     return kFirstRendezvous + server;
   }
   if (is_private(endpoint)) {
-    const auto seat = static_cast<Seat>(endpoint.ip);
-    return are_housemates(sender, seat) ? seat : kNoSeat;
+    const auto node = static_cast<NodeId>(endpoint.ip);
+    return are_housemates(sender, node) ? node : kNoNode;
   }
-  const Seat founder = addresses_.owner(endpoint.ip).value_or(kNoSeat);
-  if (founder >= sites_.size()) return kNoSeat;
+  const NodeId founder = addresses_.owner(endpoint.ip).value_or(kNoNode);
+  if (founder >= sites_.size()) return kNoNode;
   const Home& home = homes_[sites_[founder].first_home];
   if (home.rooms.size() == 1 || home.ip != endpoint.ip) return founder;
   return home.rooms[NatBox::room_of(endpoint.port, home.rooms.size())];
 }
 
-Endpoint Network::socket_of(Seat seat) const {
-  const Site& site = sites_[seat];
+Endpoint Network::socket_of(NodeId node) const {
+  const Site& site = sites_[node];
   const bool open = homes_[site.home].link.kind().nat == NatKind::kNone;
-  const uint32_t inside = kPrivateNet | uint32_t{site.roams} << 16 | seat;
-  return {open ? public_ip(seat) : inside, site.nat.socket_port()};
+  const uint32_t inside = kPrivateNet | uint32_t{site.roams} << 16 | node;
+  return {open ? public_ip(node) : inside, site.nat.socket_port()};
 }
 
-Address Network::socket_address(Seat seat) const {
-  const Endpoint socket = socket_of(seat);
+Address Network::socket_address(NodeId node) const {
+  const Endpoint socket = socket_of(node);
   return Address::v4(socket.ip, socket.port);
 }
 
@@ -139,17 +139,17 @@ std::vector<Address> Network::rendezvous_addresses() {
 
 double Network::uplink_limit(const Home& home) const {
   double kbps = Shaper::kUnlimited;
-  for (const Seat seat : home.rooms) {
-    if (seat == kNoSeat || &homes_[sites_[seat].home] != &home) continue;
-    for (const Impaired& impaired : sites_[seat].impairments) {
+  for (const NodeId node : home.rooms) {
+    if (node == kNoNode || &homes_[sites_[node].home] != &home) continue;
+    for (const Impaired& impaired : sites_[node].impairments) {
       if (impaired.how.up_kbps > 0) kbps = std::min(kbps, impaired.how.up_kbps);
     }
   }
   return kbps;
 }
 
-check::Access Network::access(Seat seat) const {
-  const Site& site = sites_[seat];
+check::Access Network::access(NodeId node) const {
+  const Site& site = sites_[node];
   const Home& home = homes_[site.home];
   const LinkKind& kind = home.link.kind();
   const double own_kbps = kind.trace_up ? kind.trace_up->mean_kbps() : kind.up_kbps;
@@ -297,7 +297,7 @@ Passage Network::travel(const Route& begun, uint16_t socket, size_t bytes, Time 
   const Station sender = route.sender;
   Site* const near = site(sender);
   const std::optional<Time> out = near ? leave_home(*near, route, socket, bytes, now) : now;
-  if (!out || route.receiver == kNoSeat) return passage;
+  if (!out || route.receiver == kNoNode) return passage;
   Site* const far = site(route.receiver);
   if (barred(near, far, route.receiver) || has_lost_server(sender, route.receiver)) return passage;
   const bool by_turn = route.way == Way::kThroughTurn;
@@ -349,57 +349,57 @@ std::optional<Time> Network::arrive(Route& route, size_t bytes, Time now) {
   return socket ? through : std::nullopt;
 }
 
-void Network::impair(Seat seat, TroubleId id, const Impairment& impairment, Time now) {
-  Site& site = sites_[seat];
+void Network::impair(NodeId node, TroubleId id, const Impairment& impairment, Time now) {
+  Site& site = sites_[node];
   site.impairments.push_back({id,
                               impairment,
                               from_ms(impairment.delay_ms),
-                              {impairment.loss, Random(derive(id, {seat, 0})), now},
-                              {impairment.loss, Random(derive(id, {seat, 1})), now}});
+                              {impairment.loss, Random(derive(id, {node, 0})), now},
+                              {impairment.loss, Random(derive(id, {node, 1})), now}});
   if (impairment.shared_kbps > 0) bottlenecks_.try_emplace(id, impairment.shared_kbps);
   link_of(site).limit_uplink(uplink_limit(homes_[site.home]), now);
 }
 
-void Network::partition(Seat seat, TroubleId id, bool one_way, bool keeps_servers,
+void Network::partition(NodeId node, TroubleId id, bool one_way, bool keeps_servers,
                         uint8_t lost_servers) {
-  sites_[seat].barriers.push_back(
-      {id, one_way ? Reach::kUnheard : Reach::kPartitioned, kNoSeat, keeps_servers, lost_servers});
+  sites_[node].barriers.push_back(
+      {id, one_way ? Reach::kUnheard : Reach::kPartitioned, kNoNode, keeps_servers, lost_servers});
 }
 
-void Network::block(Seat seat, TroubleId id, Seat receiver) {
-  sites_[seat].barriers.push_back({id, Reach::kBlocked, receiver});
+void Network::block(NodeId node, TroubleId id, NodeId receiver) {
+  sites_[node].barriers.push_back({id, Reach::kBlocked, receiver});
 }
 
-void Network::begin_roaming(Seat seat, TroubleId id, Time now) {
-  Site& site = sites_[seat];
+void Network::begin_roaming(NodeId node, TroubleId id, Time now) {
+  Site& site = sites_[node];
   site.barriers.push_back({id, Reach::kRoaming});
   ++site.roams;
   if (homes_[site.home].rooms.size() == 1) {
-    homes_[site.home].ip = addresses_.of(seat, site.roams);
+    homes_[site.home].ip = addresses_.of(node, site.roams);
     return;
   }
   const LinkKind kind = link_of(site).kind();
-  const uint32_t left = std::exchange(site.home, found_home(kind, seat, site.roams, 1, now));
-  homes_[site.home].rooms = {seat};
-  site.nat = make_nat(kind, seat, site.roams, 0, 1);
+  const uint32_t left = std::exchange(site.home, found_home(kind, node, site.roams, 1, now));
+  homes_[site.home].rooms = {node};
+  site.nat = make_nat(kind, node, site.roams, 0, 1);
   for (const uint32_t home : {left, site.home}) {
     homes_[home].link.limit_uplink(uplink_limit(homes_[home]), now);
   }
 }
 
-void Network::begin_bulk(Seat seat, TroubleId id, Direction direction, Time now) {
-  link_of(sites_[seat]).begin_bulk(seat, id, direction, now);
+void Network::begin_bulk(NodeId node, TroubleId id, Direction direction, Time now) {
+  link_of(sites_[node]).begin_bulk(node, id, direction, now);
 }
 
 // A flow stays in the household that its owner roams from.
-BulkUse Network::bulk_use(Seat seat, TroubleId id, Time now) {
-  const Site& site = sites_[seat];
-  if (const auto use = link_of(site).bulk_use(seat, id, now)) return *use;
-  return homes_[site.first_home].link.bulk_use(seat, id, now).value_or(BulkUse{});
+BulkUse Network::bulk_use(NodeId node, TroubleId id, Time now) {
+  const Site& site = sites_[node];
+  if (const auto use = link_of(site).bulk_use(node, id, now)) return *use;
+  return homes_[site.first_home].link.bulk_use(node, id, now).value_or(BulkUse{});
 }
 
-void Network::end_trouble(Seat seat, TroubleId id, Time now) {
-  Site& site = sites_[seat];
+void Network::end_trouble(NodeId node, TroubleId id, Time now) {
+  Site& site = sites_[node];
   const auto barrier = std::ranges::find(site.barriers, id, &Barrier::id);
   if (barrier != site.barriers.end()) {
     if (barrier->reach == Reach::kRoaming) site.nat.forget_all();
@@ -407,7 +407,7 @@ void Network::end_trouble(Seat seat, TroubleId id, Time now) {
   }
   std::erase_if(site.impairments, [&](const Impaired& impaired) { return impaired.id == id; });
   for (const uint32_t home : {site.first_home, site.home})
-    homes_[home].link.end_bulk(seat, id, now);
+    homes_[home].link.end_bulk(node, id, now);
   link_of(site).limit_uplink(uplink_limit(homes_[site.home]), now);
 }
 

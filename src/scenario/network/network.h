@@ -15,7 +15,7 @@
 
 namespace lanternhall::scenario {
 
-// Whatever has an address: a member's seat, or one of the rendezvous servers.
+// Whatever has an address: a member, or one of the rendezvous servers.
 using Station = uint16_t;
 inline constexpr Station kFirstRendezvous = 0xff00;
 inline constexpr size_t kRendezvousServers = 3;
@@ -29,7 +29,7 @@ enum class Way : uint8_t { kUdp, kConnection, kThroughTurn };
 
 struct Route {
   Station sender = 0;
-  Station receiver = 0;  // kNoSeat if nobody has the address
+  Station receiver = 0;  // kNoNode if nobody has the address
   Endpoint from;         // as the receiver sees it
   Endpoint to;
   uint16_t socket = 0;  // of the receiver's, once it has arrived
@@ -52,17 +52,17 @@ class Network {
  public:
   explicit Network(const CallPlan& plan);
 
-  // Seats are added in order.
+  // Nodes are added in order.
   void add_member(const MemberPlan& member, Time now);
-  Address socket_address(Seat seat) const;
+  Address socket_address(NodeId node) const;
   static std::vector<Address> rendezvous_addresses();
   // But for its waits, which are the link's to tell.
-  check::Access access(Seat seat) const;
-  const AccessLink& link(Seat seat) const { return homes_[sites_[seat].home].link; }
-  bool is_page(Seat seat) const { return sites_[seat].is_page; }
+  check::Access access(NodeId node) const;
+  const AccessLink& link(NodeId node) const { return homes_[sites_[node].home].link; }
+  bool is_page(NodeId node) const { return sites_[node].is_page; }
   bool are_housemates(Station a, Station b) const;
   // How WebRTC joins the two, if it can. It hunts no ports.
-  std::optional<Way> way_between(Seat a, Seat b) const;
+  std::optional<Way> way_between(NodeId a, NodeId b) const;
   uint32_t public_ip(Station station) const;
 
   Passage depart(Station sender, const Address& to, size_t bytes, Time now);
@@ -71,22 +71,22 @@ class Network {
   // When the datagram is to be handed to the receiver, which is usually `now`.
   std::optional<Time> arrive(Route& route, size_t bytes, Time now);
 
-  void outline(Seat seat, Footprint& footprint) const {
-    footprint.add(sites_[seat]);
-    footprint.add(homes_[sites_[seat].home]);
+  void outline(NodeId node, Footprint& footprint) const {
+    footprint.add(sites_[node]);
+    footprint.add(homes_[sites_[node].home]);
   }
 
-  void impair(Seat seat, TroubleId id, const Impairment& impairment, Time now);
-  void partition(Seat seat, TroubleId id, bool one_way, bool keeps_servers = false,
+  void impair(NodeId node, TroubleId id, const Impairment& impairment, Time now);
+  void partition(NodeId node, TroubleId id, bool one_way, bool keeps_servers = false,
                  uint8_t lost_servers = 0);
-  // Drops what `seat` sends to `receiver`.
-  void block(Seat seat, TroubleId id, Seat receiver);
+  // Drops what `node` sends to `receiver`.
+  void block(NodeId node, TroubleId id, NodeId receiver);
   // The link passes nothing, and comes back with a new address. A housemate goes to a link of its
   // own.
-  void begin_roaming(Seat seat, TroubleId id, Time now);
-  void begin_bulk(Seat seat, TroubleId id, Direction direction, Time now);
-  BulkUse bulk_use(Seat seat, TroubleId id, Time now);
-  void end_trouble(Seat seat, TroubleId id, Time now);
+  void begin_roaming(NodeId node, TroubleId id, Time now);
+  void begin_bulk(NodeId node, TroubleId id, Direction direction, Time now);
+  BulkUse bulk_use(NodeId node, TroubleId id, Time now);
+  void end_trouble(NodeId node, TroubleId id, Time now);
 
   size_t turn_servers() const { return turns_.size(); }
   // Of those that are up, the one that has carried the most for this call.
@@ -107,7 +107,7 @@ class Network {
   struct Barrier {
     TroubleId id;
     Reach reach;
-    Seat receiver = kNoSeat;
+    NodeId receiver = kNoNode;
     bool keeps_servers = false;
     uint8_t lost_servers = 0;  // a bit for each that it does not keep
   };
@@ -115,7 +115,7 @@ class Network {
   struct Home {
     AccessLink link;
     uint32_t ip;
-    std::vector<Seat> rooms;  // kNoSeat where nobody lives
+    std::vector<NodeId> rooms;  // kNoNode where nobody lives
   };
   struct Site {
     uint32_t home;
@@ -136,12 +136,13 @@ class Network {
     uint64_t bytes = 0;
   };
 
-  uint32_t found_home(const LinkKind& kind, Seat seat, uint8_t roams, size_t rooms, Time now);
-  Endpoint socket_of(Seat seat) const;
+  uint32_t found_home(const LinkKind& kind, NodeId node, uint8_t roams, size_t rooms, Time now);
+  Endpoint socket_of(NodeId node) const;
   Station station_at(Endpoint endpoint, Station sender) const;
   std::optional<Time> leave_home(Site& site, Route& route, uint16_t socket, size_t bytes, Time now);
   Passage travel(const Route& begun, uint16_t socket, size_t bytes, Time now);
-  NatBox make_nat(const LinkKind& kind, Seat seat, uint8_t roams, size_t room, size_t rooms) const;
+  NatBox make_nat(const LinkKind& kind, NodeId node, uint8_t roams, size_t room,
+                  size_t rooms) const;
   AccessLink& link_of(const Site& site) { return homes_[site.home].link; }
   Site* site(Station station) { return is_rendezvous(station) ? nullptr : &sites_[station]; }
   Duration backbone_delay(Station a, Station b) const;

@@ -9,7 +9,7 @@ namespace lanternhall::sim {
 
 // One run of one member, as the model of browsers' connections names it.
 struct Party {
-  scenario::Seat seat = scenario::kNoSeat;
+  scenario::NodeId node = scenario::kNoNode;
   BootId boot{};
 
   // Made up, in the range that gateway::is_page() knows.
@@ -17,13 +17,13 @@ struct Party {
     Address made{.port = 1};
     Writer out(made.ip);
     out.fixed(std::array<uint8_t, 4>{0x20, 0x01, 0x00, 0x20});
-    out.fixed(seat);
+    out.fixed(node);
     out.fixed(boot);
     return made;
   }
   static Party at(const Address& made_up) {
     Reader in(ByteView(made_up.ip).subspan(4));
-    return {in.fixed<scenario::Seat>(), in.fixed<BootId>()};
+    return {in.fixed<scenario::NodeId>(), in.fixed<BootId>()};
   }
 };
 
@@ -50,7 +50,7 @@ struct Envelope {
   uint16_t unused = 0;
 
   static void fields(auto& self, auto& codec) {
-    codec.fixed(self.kind, self.from.seat, self.from.boot, self.to.seat, self.to.boot,
+    codec.fixed(self.kind, self.from.node, self.from.boot, self.to.node, self.to.boot,
                 self.connection, self.step, self.unused);
   }
 };

@@ -7,7 +7,7 @@
 namespace lanternhall::sim {
 namespace {
 
-using check::Seat;
+using check::NodeId;
 using scenario::Direction;
 
 // The 6 s that a rule waits, and what led up to them.
@@ -29,27 +29,27 @@ struct LoadLog::Tally {
   std::set<std::string_view> causes;
 };
 
-void LoadLog::sample(Time now, Seat seats) {
+void LoadLog::sample(Time now, NodeId nodes) {
   if (seconds_.size() > kSecondsKept) seconds_.pop_front();
   std::vector<Sample>& samples = seconds_.emplace_back();
-  for (Seat seat = 0; seat < seats; ++seat) {
-    const scenario::AccessLink& link = network_.link(seat);
-    check::Access access = network_.access(seat);
+  for (NodeId node = 0; node < nodes; ++node) {
+    const scenario::AccessLink& link = network_.link(node);
+    check::Access access = network_.access(node);
     access.waits = link.waits(now);
     samples.push_back({{link.load(Direction::kUp), link.load(Direction::kDown)},
                        access,
                        !link.kind().trace_up && access.up_kbps + 1 < link.kind().up_kbps,
-                       observer_.relays_for_others(seat)});
+                       observer_.relays_for_others(node)});
   }
 }
 
-LoadLog::Tally LoadLog::tally(Seat seat, Direction direction) const {
+LoadLog::Tally LoadLog::tally(NodeId node, Direction direction) const {
   const bool up = direction == Direction::kUp;
   Tally tally;
   for (size_t second = 1; second < seconds_.size(); ++second) {
-    if (seat >= seconds_[second - 1].size()) continue;
-    const Sample& sample = seconds_[second][seat];
-    const scenario::Load& from = seconds_[second - 1][seat].loads[static_cast<size_t>(direction)];
+    if (node >= seconds_[second - 1].size()) continue;
+    const Sample& sample = seconds_[second][node];
+    const scenario::Load& from = seconds_[second - 1][node].loads[static_cast<size_t>(direction)];
     const scenario::Load& to = sample.loads[static_cast<size_t>(direction)];
     if (to.datagrams <= from.datagrams || to.bytes < from.bytes || to.held_up < from.held_up) {
       continue;  // idle, or it has roamed to another link
@@ -90,13 +90,13 @@ std::string LoadLog::troubles() const {
 Strain LoadLog::strain() const {
   Tally worst;
   std::string link;
-  const size_t seats = seconds_.empty() ? 0 : seconds_.back().size();
-  for (Seat seat = 0; seat < seats; ++seat) {
+  const size_t nodes = seconds_.empty() ? 0 : seconds_.back().size();
+  for (NodeId node = 0; node < nodes; ++node) {
     for (const Direction direction : {Direction::kUp, Direction::kDown}) {
-      Tally one = tally(seat, direction);
+      Tally one = tally(node, direction);
       if (one.seconds + one.held_up <= worst.seconds + worst.held_up) continue;
       worst = std::move(one);
-      link = fmt::format("{}'s {}link", observer_.name_of(seat),
+      link = fmt::format("{}'s {}link", observer_.name_of(node),
                          direction == Direction::kUp ? "up" : "down");
     }
   }

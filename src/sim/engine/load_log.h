@@ -24,7 +24,7 @@ class LoadLog {
       : network_(network), observer_(observer) {}
 
   // Every kInterval.
-  void sample(Time now, check::Seat seats);
+  void sample(Time now, check::NodeId nodes);
   Strain strain() const;
 
  private:
@@ -36,12 +36,12 @@ class LoadLog {
   };
   struct Tally;
 
-  Tally tally(check::Seat seat, scenario::Direction direction) const;
+  Tally tally(check::NodeId node, scenario::Direction direction) const;
   std::string troubles() const;
 
   const scenario::Network& network_;
   const check::CallObserver& observer_;
-  std::deque<std::vector<Sample>> seconds_;  // by seat
+  std::deque<std::vector<Sample>> seconds_;  // by node
 };
 
 }  // namespace lanternhall::sim

@@ -16,16 +16,16 @@ constexpr uint32_t kIdleWakesInASpin = 1000;
 
 }  // namespace
 
-Machine::Machine(Seat seat, const scenario::MemberPlan& member, const scenario::CallPlan& plan,
+Machine::Machine(NodeId node, const scenario::MemberPlan& member, const scenario::CallPlan& plan,
                  World& world, check::CallObserver& observer, Listener& listener)
-    : seat_(seat),
+    : node_(node),
       world_(world),
       observer_(observer),
       listener_(listener),
       drift_ppm_(member.drift_ppm),
       client_(member.client),
       meets_pages_(plan.group().pages > 0),
-      random_(plan.random(scenario::Purpose::kMachine, seat)),
+      random_(plan.random(scenario::Purpose::kMachine, node)),
       disk_(plan.scenario().fsync_ms, Random(random_.next())) {}
 
 void Machine::start(PeerConfig config) {
@@ -36,13 +36,13 @@ void Machine::start(PeerConfig config) {
   Driver& driver = *this;
   peer_.emplace(std::move(config), disk_.stored(), driver, clock_.read(world_.now), make_carrier());
   if (!peer_->failure().empty()) throw std::runtime_error(peer_->failure());
-  observer_.identify(seat_, peer_->id());
+  observer_.identify(node_, peer_->id());
   if (client_ > scenario::Client::kTab) peer_->set_last_resort(clock_.read(world_.now), true);
   if (client_ != scenario::Client::kProgram) {
     // A page's own gauge is only rough.
     constexpr double kGaugeErrs = 0.2;
     const double error = kGaugeErrs * (2 * Random(static_cast<uint64_t>(peer_->id())).unit() - 1);
-    const double datagrams = world_.devices[seat_].processor.datagrams_per_second() * (1 + error);
+    const double datagrams = world_.devices[node_].processor.datagrams_per_second() * (1 + error);
     peer_->set_processor(clock_.read(world_.now), static_cast<uint32_t>(datagrams));
   }
   arm(world_.now);
@@ -51,7 +51,7 @@ void Machine::start(PeerConfig config) {
 link::MakeCarrier Machine::make_carrier() {
   if (!meets_pages_) return {};
   return [this](const link::CarrierParts& parts) {
-    auto carrier = std::make_unique<ModelCarrier>(parts, world_, observer_, seat_, client_,
+    auto carrier = std::make_unique<ModelCarrier>(parts, world_, observer_, node_, client_,
                                                   Random(random_.next()));
     carrier_ = carrier.get();
     return carrier;
@@ -88,7 +88,7 @@ void Machine::arm(Time earliest) {
   const Time due = deadline <= clock_.read(earliest) ? earliest : clock_.reaches(deadline);
   if (due == wakes_at_) return;
   wakes_at_ = due;
-  world_.queue.push(due, {.kind = Happening::Kind::kTimer, .seat = seat_});
+  world_.queue.push(due, {.kind = Happening::Kind::kTimer, .node = node_});
 }
 
 void Machine::on_timer() {
@@ -102,7 +102,7 @@ void Machine::on_timer() {
     arm(world_.now);
     return;
   }
-  if (++idle_wakes_ == kIdleWakesInASpin) listener_.on_spin(seat_);
+  if (++idle_wakes_ == kIdleWakesInASpin) listener_.on_spin(node_);
   arm(world_.now + kRetry);
 }
 
@@ -114,7 +114,7 @@ void Machine::receive(Datagram* datagram) {
   feed([&](Peer& peer, Time local) {
     if (datagram->route.way != scenario::Way::kUdp) return unwrap(peer, local, *datagram);
     if (datagram->cargo == Cargo::kControl) {
-      observer_.on_control_received(world_.now, seat_, datagram->route.sender);
+      observer_.on_control_received(world_.now, node_, datagram->route.sender);
     }
     peer.handle_datagram(local, datagram->route.source(), datagram->bytes());
     wiretap_->on_handled();
@@ -130,7 +130,7 @@ void Machine::unwrap(Peer& peer, Time local, Datagram& datagram) {
   peer.handle_carrier(local, [&] { from = carrier_->on_arrival(datagram.route, envelope, body); });
   if (!from) return;
   if (datagram.cargo == Cargo::kControl)
-    observer_.on_control_received(world_.now, seat_, datagram.route.sender);
+    observer_.on_control_received(world_.now, node_, datagram.route.sender);
   peer.handle_datagram(local, *from, body);
   wiretap_->on_handled();
 }
@@ -151,35 +151,35 @@ void Machine::report_disk_work() {
 
 void Machine::send(const Address& to, ByteView datagram, Cargo cargo) {
   observer_.on_send(world_.now, datagram.size());
-  world_.send(seat_, to, datagram, cargo);
+  world_.send(node_, to, datagram, cargo);
 }
 
 void Machine::write(DiskWrite write) {
   world_.queue.push(disk_.begin(std::move(write), world_.now),
-                    {.kind = Happening::Kind::kWriteDone, .seat = seat_});
+                    {.kind = Happening::Kind::kWriteDone, .node = node_});
 }
 
 void Machine::read(const DiskRead& read) {
   read_.push_back(disk_.stored().read(read));
-  world_.queue.push(world_.now + kReadTime, {.kind = Happening::Kind::kWriteDone, .seat = seat_});
+  world_.queue.push(world_.now + kReadTime, {.kind = Happening::Kind::kWriteDone, .node = node_});
 }
 
 void Machine::deliver(MemberId speaker, const MediaPacket& packet) {
-  if (world_.tap) world_.tap->on_deliver(world_.now, seat_, packet);
-  observer_.on_deliver(world_.now, seat_,
+  if (world_.tap) world_.tap->on_deliver(world_.now, node_, packet);
+  observer_.on_deliver(world_.now, node_,
                        check::read_delivery(speaker, packet, wiretap_->handling()));
 }
 
 void Machine::notify(const Event& event) {
-  if (world_.tap) world_.tap->on_event(world_.now, seat_, event);
-  observer_.on_event(world_.now, seat_, event);
-  listener_.on_event(seat_, event);
+  if (world_.tap) world_.tap->on_event(world_.now, node_, event);
+  observer_.on_event(world_.now, node_, event);
+  listener_.on_event(node_, event);
 }
 
 void Machine::trace(const Trace& step) {
-  if (world_.tap) world_.tap->on_trace(world_.now, seat_, step);
-  observer_.on_trace(world_.now, seat_, step);
-  if (!is_per_packet(step.kind)) listener_.on_trace(seat_, step);
+  if (world_.tap) world_.tap->on_trace(world_.now, node_, step);
+  observer_.on_trace(world_.now, node_, step);
+  if (!is_per_packet(step.kind)) listener_.on_trace(node_, step);
 }
 
 }  // namespace lanternhall::sim

@@ -19,13 +19,13 @@ class Machine final : private Driver, private check::Wiretap::Listener {
   class Listener {
    public:
     virtual ~Listener() = default;
-    virtual void on_trace(Seat seat, const Trace& step) = 0;
-    virtual void on_event(Seat seat, const Event& event) = 0;
+    virtual void on_trace(NodeId node, const Trace& step) = 0;
+    virtual void on_event(NodeId node, const Event& event) = 0;
     // The peer's deadline never moves past the present, so a real driver would spin.
-    virtual void on_spin(Seat seat) = 0;
+    virtual void on_spin(NodeId node) = 0;
   };
 
-  Machine(Seat seat, const scenario::MemberPlan& member, const scenario::CallPlan& plan,
+  Machine(NodeId node, const scenario::MemberPlan& member, const scenario::CallPlan& plan,
           World& world, check::CallObserver& observer, Listener& listener);
 
   void start(PeerConfig config);
@@ -62,17 +62,17 @@ class Machine final : private Driver, private check::Wiretap::Listener {
   void notify(const Event& event) override;
   void trace(const Trace& step) override;
   void overhear(const check::LinkEnd& fact) override {
-    observer_.overhear(world_.now, seat_, fact);
+    observer_.overhear(world_.now, node_, fact);
   }
-  void overhear(const check::Opened& fact) override { observer_.overhear(world_.now, seat_, fact); }
-  void overhear(const check::Sealed& fact) override { observer_.overhear(world_.now, seat_, fact); }
+  void overhear(const check::Opened& fact) override { observer_.overhear(world_.now, node_, fact); }
+  void overhear(const check::Sealed& fact) override { observer_.overhear(world_.now, node_, fact); }
 
   link::MakeCarrier make_carrier();
   void unwrap(Peer& peer, Time local, Datagram& datagram);
   void arm(Time earliest);
   void report_disk_work();
 
-  Seat seat_;
+  NodeId node_;
   World& world_;
   check::CallObserver& observer_;
   Listener& listener_;

@@ -53,27 +53,27 @@ struct Ticket {
 }  // namespace
 
 ModelCarrier::ModelCarrier(const link::CarrierParts& parts, World& world,
-                           check::CallObserver& observer, Seat seat, Client client, Random random)
+                           check::CallObserver& observer, NodeId node, Client client, Random random)
     : parts_(parts),
       world_(world),
       observer_(observer),
       client_(client),
       random_(random),
-      self_{seat, parts.identity.contact().boot},
+      self_{node, parts.identity.contact().boot},
       socket_opens_at_(now() + kOpenSocket) {
   if (client == Client::kProgram) udp_ = std::make_unique<link::UdpCarrier>(parts);
-  world.seats[self_.boot] = seat;
+  world.nodes[self_.boot] = node;
   if (udp_) return;
   turns_.set_servers(world.network.turn_servers());
-  if (world.network.link(seat).kind().nat == check::Nat::kSymmetric) turns_.prepare();
+  if (world.network.link(node).kind().nat == check::Nat::kSymmetric) turns_.prepare();
 }
 
 void ModelCarrier::describe(link::Details& ours) const {
   if (udp_) return udp_->describe(ours);
   ours.outside = self_.address();
-  ours.locals[0] = Address::v4(world_.network.public_ip(self_.seat), 1);
+  ours.locals[0] = Address::v4(world_.network.public_ip(self_.node), 1);
   // It takes two servers to see that a NAT is symmetric, and a TURN server hides that.
-  const check::Access access = world_.network.access(self_.seat);
+  const check::Access access = world_.network.access(self_.node);
   const bool is_symmetric = access.nat == check::Nat::kSymmetric;
   const bool has_turn = world_.network.turn_servers() > 0;
   const bool shows = is_symmetric && !has_turn && parts_.context.config.rendezvous.size() > 1;
@@ -99,7 +99,7 @@ bool ModelCarrier::has_room_for(const link::Link& link) const {
 
 ModelCarrier::Pair& ModelCarrier::enter(const link::Link& link) {
   Pair& pair = pairs_[link.boot()];
-  pair.other = {world_.seats.at(link.boot()), link.boot()};
+  pair.other = {world_.nodes.at(link.boot()), link.boot()};
   pair.last_used = now();
   return pair;
 }
@@ -128,10 +128,10 @@ ModelCarrier::Connection& ModelCarrier::begin_attempt(Pair& pair) {
   Time prepared = now() + processor().prepare_connection(world_.now);
   if (client_ == Client::kHiddenTab) prepared += random_.between({}, kHiddenTabWakes);
   alarm_.no_later_than(prepared);
-  pair.way = world_.network.way_between(self_.seat, pair.other.seat);
+  pair.way = world_.network.way_between(self_.node, pair.other.node);
   if (allocates(pair)) turns_.prepare();
   return pair.attempt.emplace(Connection{.number = ++last_number_,
-                                         .own_ip = world_.network.public_ip(self_.seat),
+                                         .own_ip = world_.network.public_ip(self_.node),
                                          .prepared_at = prepared,
                                          .ticket_due = prepared,
                                          .ends = now() + kAwaitTicketFor});
@@ -140,11 +140,11 @@ ModelCarrier::Connection& ModelCarrier::begin_attempt(Pair& pair) {
 // A connection passes the TURN server of the page that needs one. If both do, it is the first's.
 bool ModelCarrier::allocates(const Pair& pair) const {
   if (udp_ || pair.way != Way::kThroughTurn) return false;
-  const auto need = [this](Seat seat) {
+  const auto need = [this](NodeId node) {
     const scenario::Network& network = world_.network;
-    return std::tuple(network.is_page(seat), network.link(seat).kind().nat, -seat);
+    return std::tuple(network.is_page(node), network.link(node).kind().nat, -node);
   };
-  return need(self_.seat) > need(pair.other.seat);
+  return need(self_.node) > need(pair.other.node);
 }
 
 // An allocation takes two round trips, since the first brings only a challenge.
@@ -203,11 +203,11 @@ void ModelCarrier::on_ticket(link::Link& link, ByteView bytes) {
 void ModelCarrier::send_on(const Pair& pair, const Connection& connection, Kind kind, uint8_t step,
                            ByteView body, Cargo cargo) {
   observer_.on_send(world_.now, Envelope::kBytes + body.size());
-  if (!pair.way || connection.own_ip != world_.network.public_ip(self_.seat) ||
-      connection.their_ip != world_.network.public_ip(pair.other.seat)) {
+  if (!pair.way || connection.own_ip != world_.network.public_ip(self_.node) ||
+      connection.their_ip != world_.network.public_ip(pair.other.node)) {
     return;
   }
-  world_.send(self_.seat, pair.other.seat, *pair.way,
+  world_.send(self_.node, pair.other.node, *pair.way,
               {kind, self_, pair.other, connection.theirs, step}, body, cargo,
               connection.turn.value_or(0));
 }
@@ -215,7 +215,7 @@ void ModelCarrier::send_on(const Pair& pair, const Connection& connection, Kind 
 void ModelCarrier::send_to_server(scenario::Station server, const Envelope& envelope,
                                   ByteView body) {
   observer_.on_send(world_.now, Envelope::kBytes + body.size());
-  world_.send(self_.seat, server, Way::kConnection, envelope, body);
+  world_.send(self_.node, server, Way::kConnection, envelope, body);
 }
 
 bool ModelCarrier::send(const Address& to, ByteView datagram, Cargo cargo, uint8_t hops) {
@@ -285,7 +285,8 @@ std::optional<Address> ModelCarrier::on_arrival(const scenario::Route& route,
     return std::nullopt;
   }
   if (envelope.kind == Kind::kSignal) {
-    if (link::Link* link = link_of(envelope.from.boot)) on_ticket(*link, body);
+    link::Link* link = link_of(envelope.from.boot);
+    if (link != nullptr && parts_.paths.dials().admit_ticket(*link)) on_ticket(*link, body);
     return std::nullopt;
   }
   const auto found = pairs_.find(envelope.from.boot);

@@ -13,13 +13,13 @@ class CallObserver;
 
 namespace lanternhall::sim {
 
-// The carrier of each member of a call that has pages. It stands in for WebRTC and the WebSocket,
+// The carrier of each member of a call that has pages. It models WebRTC and the WebSocket,
 // with the times and bytes that real browsers take, and all that it sends crosses the link model.
 // A program keeps its real UDP carrier for other programs.
 class ModelCarrier final : public link::Carrier {
  public:
   ModelCarrier(const link::CarrierParts& parts, World& world, check::CallObserver& observer,
-               Seat seat, scenario::Client client, Random random);
+               NodeId node, scenario::Client client, Random random);
 
   // For use within Peer::handle_carrier(). If the body is a datagram for the peer, gives its
   // source.
@@ -76,7 +76,7 @@ class ModelCarrier final : public link::Carrier {
   };
 
   Time now() const { return parts_.context.now; }
-  Processor& processor() { return world_.devices[self_.seat].processor; }
+  Processor& processor() { return world_.devices[self_.node].processor; }
   bool goes_by_udp(const link::Link& link) const { return udp_ && !link.profile().page; }
   link::Link* link_of(BootId boot) const;
   bool has_room_for(const link::Link& link) const;

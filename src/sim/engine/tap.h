@@ -8,8 +8,8 @@
 
 namespace lanternhall::sim {
 
-using scenario::kNoSeat;
-using scenario::Seat;
+using scenario::kNoNode;
+using scenario::NodeId;
 
 constexpr bool is_per_packet(TraceKind kind) {
   return kind == TraceKind::kAdmitted || kind == TraceKind::kFeedSent ||
@@ -27,11 +27,11 @@ class Tap {
   virtual ~Tap() = default;
 
   virtual void on_note(Time /*now*/, std::string_view /*line*/) {}
-  virtual void on_request(Time /*now*/, Seat /*seat*/, const Request& /*request*/) {}
+  virtual void on_request(Time /*now*/, NodeId /*node*/, const Request& /*request*/) {}
   virtual void on_capture(Time /*now*/, const check::Stamp& /*stamp*/) {}
-  virtual void on_trace(Time /*now*/, Seat /*seat*/, const Trace& /*step*/) {}
-  virtual void on_event(Time /*now*/, Seat /*seat*/, const Event& /*event*/) {}
-  virtual void on_deliver(Time /*now*/, Seat /*seat*/, const MediaPacket& /*packet*/) {}
+  virtual void on_trace(Time /*now*/, NodeId /*node*/, const Trace& /*step*/) {}
+  virtual void on_event(Time /*now*/, NodeId /*node*/, const Event& /*event*/) {}
+  virtual void on_deliver(Time /*now*/, NodeId /*node*/, const MediaPacket& /*packet*/) {}
   // The tap may drop, repeat or delay the datagram by changing the passage's arrivals.
   virtual void on_send(Time /*now*/, scenario::Passage& /*passage*/, ByteView /*datagram*/,
                        Cargo /*cargo*/) {}

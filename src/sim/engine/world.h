@@ -23,7 +23,7 @@ struct Happening {
   };
 
   Kind kind = Kind::kTimer;
-  Seat seat = 0;
+  NodeId node = 0;
   Datagram* datagram = nullptr;
 };
 
@@ -82,9 +82,9 @@ struct World {
   Tap* tap = nullptr;
   uint64_t datagrams_sent = 0;
   uint64_t turn_bytes = 0;
-  std::vector<Device> devices;   // by seat
-  bool has_server = true;        // that is up
-  std::map<BootId, Seat> seats;  // of the runs in a call with pages
+  std::vector<Device> devices;     // by node
+  bool has_server = true;          // that is up
+  std::map<BootId, NodeId> nodes;  // of the runs in a call with pages
   scenario::Network network;
   DatagramPool pool;
   EventQueue<Happening> queue;

@@ -18,19 +18,19 @@ class Healer {
 
   Flaw poll() {
     call_.director().run(call_.now());
-    for (Seat seat = 0; seat < cast_.size(); ++seat) {
-      const Actor& actor = cast_[seat];
-      if (!actor.is_up() && !actor.kicked && !actor.turned_away) cast_.start(seat);
+    for (NodeId node = 0; node < cast_.size(); ++node) {
+      const Actor& actor = cast_[node];
+      if (!actor.is_up() && !actor.kicked && !actor.turned_away) cast_.start(node);
     }
     delivered_before_.clear();
-    for (Seat seat = 0; seat < cast_.size(); ++seat) delivered_before_.push_back(delivered(seat));
+    for (NodeId node = 0; node < cast_.size(); ++node) delivered_before_.push_back(delivered(node));
     call_.run_until(call_.now() + kPoll);
     return flaw();
   }
 
   int backlog() const {
     int requests = 0;
-    for (Seat seat = 0; seat < cast_.size(); ++seat) requests += cast_[seat].unanswered;
+    for (NodeId node = 0; node < cast_.size(); ++node) requests += cast_[node].unanswered;
     return requests;
   }
 
@@ -41,13 +41,15 @@ class Healer {
   std::string_view excuse_of_split() const {
     const check::CallObserver& observer = call_.observer();
     if (observer.is_kept_by_servers()) return {};
-    const Seat host = observer.host();
-    const auto is_there = [&](Seat seat) { return cast_[seat].is_active() && !cast_[seat].kicked; };
-    const Seat centre = host != kNoSeat ? host : cast_.pick_one(0, is_there);
+    const NodeId host = observer.host();
+    const auto is_there = [&](NodeId node) {
+      return cast_[node].is_active() && !cast_[node].kicked;
+    };
+    const NodeId centre = host != kNoNode ? host : cast_.pick_one(0, is_there);
     const auto anyone = [&](bool within_reach) {
-      return cast_.pick_one(0, [&](Seat seat) {
-        return seat != centre && is_there(seat) && observer.has_path(centre, seat) == within_reach;
-      }) != kNoSeat;
+      return cast_.pick_one(0, [&](NodeId node) {
+        return node != centre && is_there(node) && observer.has_path(centre, node) == within_reach;
+      }) != kNoNode;
     };
     if (!anyone(false)) return {};
     if (observer.can_acknowledge(host)) return {};
@@ -63,70 +65,70 @@ class Healer {
   }
 
  private:
-  uint64_t delivered(Seat seat) {
-    const Peer* peer = call_.machine(seat).peer();
+  uint64_t delivered(NodeId node) {
+    const Peer* peer = call_.machine(node).peer();
     return peer ? peer->stats().counters.packets_delivered : 0;
   }
 
-  bool should_hear(Seat seat) {
-    return cast_.pick_one(0, [&](Seat other) {
-      return other != seat && call_.director().floors().is_speaker(other) &&
-             call_.observer().has_path(seat, other) && !call_.observer().is_cut_off(other);
-    }) != kNoSeat;
+  bool should_hear(NodeId node) {
+    return cast_.pick_one(0, [&](NodeId other) {
+      return other != node && call_.director().floors().is_speaker(other) &&
+             call_.observer().has_path(node, other) && !call_.observer().is_cut_off(other);
+    }) != kNoNode;
   }
 
-  Seat root_above(Seat seat) const {
-    for (Seat hops = 0; hops < cast_.size() && call_.observer().parent_of(seat) != kNoSeat;
+  NodeId root_above(NodeId node) const {
+    for (NodeId hops = 0; hops < cast_.size() && call_.observer().parent_of(node) != kNoNode;
          ++hops) {
-      seat = call_.observer().parent_of(seat);
+      node = call_.observer().parent_of(node);
     }
-    return seat;
+    return node;
   }
 
   // With a host in place, only its NAT or a lack of room can keep a peer out, and it must say so.
-  std::string_view excuse_for(Seat seat, Seat host) const {
+  std::string_view excuse_for(NodeId node, NodeId host) const {
     const check::CallObserver& observer = call_.observer();
-    if (seat != 0 && cast_[seat].is_active() && cast_[seat].waits && !cast_[seat].was_member &&
+    if (node != 0 && cast_[node].is_active() && cast_[node].waits && !cast_[node].was_member &&
         !excuse_for(0, host).empty())
       return "converged but for strangers, whom the moderator cannot admit from where it is";
-    if (!cast_[seat].is_active() || !observer.can_acknowledge(host) ||
-        call_.machine(seat).peer()->state() != PeerState::kDisconnected) {
+    if (!cast_[node].is_active() || !observer.can_acknowledge(host) ||
+        call_.machine(node).peer()->state() != PeerState::kDisconnected) {
       return {};
     }
-    if (!observer.has_path(seat, host)) return "converged but for peers with no path to the host";
-    return observer.is_cut_off(seat) ? "converged but for peers that are cut off" : "";
+    if (!observer.has_path(node, host)) return "converged but for peers with no path to the host";
+    return observer.is_cut_off(node) ? "converged but for peers that are cut off" : "";
   }
 
-  Flaw flaw_of(Seat seat, Seat host) {
+  Flaw flaw_of(NodeId node, NodeId host) {
     const auto flawed = [&](std::string_view kind) {
-      return fmt::format("{}: {} of {}", kind, cast_.name(seat), cast_.size());
+      return fmt::format("{}: {} of {}", kind, cast_.name(node), cast_.size());
     };
-    if (cast_[seat].turned_away) return flawed("turned away");
-    if (!cast_[seat].is_active()) return flawed("not running");
-    if (const PeerState state = call_.machine(seat).peer()->state();
+    if (cast_[node].turned_away) return flawed("turned away");
+    if (!cast_[node].is_active()) return flawed("not running");
+    if (const PeerState state = call_.machine(node).peer()->state();
         state != PeerState::kConnected) {
       return flawed(fmt::format("stays {}", name_of(state)));
     }
-    if (root_above(seat) != root_above(host)) return flawed("not in the host's tree");
-    if (should_hear(seat) && delivered(seat) == delivered_before_[seat]) return flawed("no media");
-    if (cast_[seat].unanswered > 0) return flawed("request unanswered");
-    if (cast_[seat].last_applied != cast_[host].last_applied) return flawed("log behind");
+    if (root_above(node) != root_above(host)) return flawed("not in the host's tree");
+    if (should_hear(node) && delivered(node) == delivered_before_[node]) return flawed("no media");
+    if (cast_[node].unanswered > 0) return flawed("request unanswered");
+    if (cast_[node].last_applied != cast_[host].last_applied) return flawed("log behind");
     return std::nullopt;
   }
 
   Flaw flaw() {
-    const Seat host = call_.observer().host();
-    if (host == kNoSeat) return fmt::format("no host: among {}", cast_.size());
+    const NodeId host = call_.observer().host();
+    if (host == kNoNode) return fmt::format("no host: among {}", cast_.size());
     excuse_ = {};
-    Seat last = host;
-    for (Seat seat = 0; seat < cast_.size(); ++seat) {
-      if (cast_[seat].kicked || cast_[seat].kept_out) continue;
-      Flaw found = flaw_of(seat, host);
+    NodeId last = host;
+    for (NodeId node = 0; node < cast_.size(); ++node) {
+      if (cast_[node].kicked || cast_[node].kept_out) continue;
+      Flaw found = flaw_of(node, host);
       if (!found) {
-        last = seat;
+        last = node;
         continue;
       }
-      excuse_ = excuse_for(seat, host);
+      excuse_ = excuse_for(node, host);
       if (excuse_.empty()) return found;
     }
     if (!before_chat_) {

@@ -43,14 +43,14 @@ class Episodes : private Committee {
   }
 
  private:
-  Seat stranger(bool is_invited = true) {
+  NodeId stranger(bool is_invited = true) {
     return add_stranger(call_.plan().draw_member(cast().size()), is_invited);
   }
-  Seat one_of(const Seats& seats) { return seats[random_.below(seats.size())]; }
-  Seats guests() const {
-    Seats seats = members();
-    std::erase(seats, kChair);
-    return seats;
+  NodeId one_of(const Nodes& nodes) { return nodes[random_.below(nodes.size())]; }
+  Nodes guests() const {
+    Nodes nodes = members();
+    std::erase(nodes, kChair);
+    return nodes;
   }
   void pass(Duration least, Duration most) { run_for(random_.between(least, most)); }
   void perhaps_restart_servers() {
@@ -58,10 +58,10 @@ class Episodes : private Committee {
     call_.set_rendezvous_up(false);
     call_.set_rendezvous_up(true);
   }
-  void see_off(const Seats& seats) {
-    for (const Seat seat : seats) {
-      cast().leave(seat);
-      await_exit(seat);
+  void see_off(const Nodes& nodes) {
+    for (const NodeId node : nodes) {
+      cast().leave(node);
+      await_exit(node);
     }
   }
   void must(const Ticket& order) {
@@ -101,10 +101,10 @@ class Episodes : private Committee {
   }
 
   void end_for_all() {
-    const Seats present = members();
-    const Seat absent = random_.chance(0.7) ? one_of(guests()) : kNoSeat;
-    const bool sleeps = absent != kNoSeat && random_.chance(0.5);
-    if (absent != kNoSeat) sleeps ? cast().pause(absent, 1h) : cast().kill(absent);
+    const Nodes present = members();
+    const NodeId absent = random_.chance(0.7) ? one_of(guests()) : kNoNode;
+    const bool sleeps = absent != kNoNode && random_.chance(0.5);
+    if (absent != kNoNode) sleeps ? cast().pause(absent, 1h) : cast().kill(absent);
     pass({}, 2s);
     const Ticket end = ask(kChair, kEnd);
     chat(one_of(guests()));
@@ -113,15 +113,15 @@ class Episodes : private Committee {
     stranger();
     pass({}, 5s);
     if (sleeps) cast().resume(absent);
-    for (const Seat seat : present) await_exit(seat);
+    for (const NodeId node : present) await_exit(node);
     expect_next_meeting(Orders::kEnd);
   }
 
   void leave_together() {
     const Duration apart = random_.chance(0.5) ? 1ms : 200ms;
-    for (const Seat seat : members()) {
-      chat(seat);
-      cast().leave(seat);
+    for (const NodeId node : members()) {
+      chat(node);
+      cast().leave(node);
       pass({}, apart);
     }
     see_off(members());
@@ -130,7 +130,7 @@ class Episodes : private Committee {
   }
 
   void vanish_together() {
-    for (const Seat seat : members()) cast().kill(seat);
+    for (const NodeId node : members()) cast().kill(node);
     pass({}, 35s);
     perhaps_restart_servers();
     const bool is_for_hours = random_.chance(0.15);
@@ -145,7 +145,7 @@ class Episodes : private Committee {
   void find_nobody() {
     const bool is_in_outage = random_.chance(0.5);
     if (is_in_outage) call_.set_rendezvous_up(false);
-    for (const Seat seat : members()) cast().kill(seat);
+    for (const NodeId node : members()) cast().kill(node);
     pass({}, 5s);
     if (is_in_outage) call_.set_rendezvous_up(true);
     stranger();
@@ -156,7 +156,7 @@ class Episodes : private Committee {
 
   // A guest is cut off, and the others leave. Nothing that she writes may reach the next meeting.
   void write_in_a_long_cut() {
-    const Seat guest = one_of(guests());
+    const NodeId guest = one_of(guests());
     const Duration length = random_.between(55s, 65s);
     const Time ends = call_.now() + length;
     cut_off({guest}, length);
@@ -164,7 +164,7 @@ class Episodes : private Committee {
     run_for(35s);
     const Ticket late = chat(guest);
     expect(switched_off_at(guest) > call_.now() - 10s, "a device stays on", guest);
-    Seats others = members();
+    Nodes others = members();
     std::erase(others, guest);
     see_off(others);
     stranger();
@@ -192,24 +192,24 @@ class Episodes : private Committee {
   }
 
   void shut_all_lids() {
-    const Seats sleepers = members();
+    const Nodes sleepers = members();
     const Time began = call_.now();
     if (random_.chance(0.3)) {
       call_.set_rendezvous_up(false);
       reload({one_of(sleepers)});
     }
     const Duration spread = random_.chance(0.5) ? 100ms : 4s;
-    for (const Seat seat : sleepers) {
+    for (const NodeId node : sleepers) {
       const Duration length = 40s + random_.between({}, spread);
-      cast().pause(seat, length);
-      cut_off({seat}, length + random_.between({}, spread));
+      cast().pause(node, length);
+      cut_off({node}, length + random_.between({}, spread));
     }
     call_.set_rendezvous_up(true);
     pass(36s, 48s);
     stranger();
     expect_next_meeting(Orders::kStand);
-    for (const Seat seat : sleepers)
-      expect(switched_off_at(seat) > began, "a device stays on", seat);
+    for (const NodeId node : sleepers)
+      expect(switched_off_at(node) > began, "a device stays on", node);
   }
 
   // An outsider who reaches the servers long before the members cannot tell them from the dead.
@@ -219,14 +219,14 @@ class Episodes : private Committee {
     cut_off(members(), length);
     const Time ends = call_.now() + length;
     pass(is_servers_outage ? 1s : 31s, is_servers_outage ? 20s : length);
-    const Seat outsider = stranger();
+    const NodeId outsider = stranger();
     if (is_servers_outage) cut_off({outsider}, ends - call_.now() - random_.between({}, 3s));
     run_for(ends - call_.now());
     expect_same_meeting(standing_, !is_servers_outage);
   }
 
   void cut_the_power() {
-    for (const Seat seat : members()) cast().kill(seat);
+    for (const NodeId node : members()) cast().kill(node);
     call_.set_rendezvous_up(false);
     pass({}, 15s);
     call_.set_rendezvous_up(true);
@@ -245,16 +245,16 @@ class Episodes : private Committee {
   // to come to the empty call then has only the keeper to go by, or a member who has slept.
   void take_something_back() {
     cut_off({kChair}, 1500ms);
-    const Seat deputy = stranger();
+    const NodeId deputy = stranger();
     run_until([&] { return cast()[deputy].was_member; }, 10s);
     must(ask(kChair, kPromote, deputy));
-    Seats others = members();
+    Nodes others = members();
     std::erase(others, deputy);
-    const Seat absent = one_of(others);
+    const NodeId absent = one_of(others);
     see_off({absent});
     must(chat(deputy));
     run_for(2s);
-    const Seat sleeper = random_.chance(0.5) ? one_of(others) : absent;
+    const NodeId sleeper = random_.chance(0.5) ? one_of(others) : absent;
     cast().pause(sleeper, 1h);
     const bool deletes = call_.observer().is_kept_by_servers() && random_.chance(0.6);
     must(ask(deputy, deletes ? kDeleteChat : kReplaceInvite));
@@ -263,7 +263,7 @@ class Episodes : private Committee {
     std::erase(others, sleeper);
     see_off(others);
     if (!deletes) {
-      const Seat outsider = stranger(false);
+      const NodeId outsider = stranger(false);
       run_for(4s);
       cast().kill(outsider);
     }

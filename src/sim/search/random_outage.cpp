@@ -7,9 +7,9 @@ namespace lanternhall::sim {
 namespace {
 
 using enum RequestKind;
-using Seats = Committee::Seats;
+using Nodes = Committee::Nodes;
 
-constexpr Seat kChair = Committee::kChair;
+constexpr NodeId kChair = Committee::kChair;
 
 // The chair and one guest hear each other throughout, while the rest come and go.
 class Outage {
@@ -32,7 +32,7 @@ class Outage {
     if (random_.chance(0.3) && kicked_.empty() && unbanned_.empty() && !has_kicked_before())
       people_.add_stranger(call_.plan().draw_member(cast().size()));
     call_.set_rendezvous_up(true);
-    for (const Seat seat : restless_) cast().resume(seat);
+    for (const NodeId node : restless_) cast().resume(node);
     // The mutes of its last run hold for some seconds more, so the others may be silent.
     if (chair_goes) {
       cast().start(kChair);
@@ -41,9 +41,9 @@ class Outage {
     }
     // A run that has restarted meanwhile is not the one that is kicked, and may be listed again.
     if (!unbanned_.empty()) people_.run_for(40s);
-    for (const Seat seat : unbanned_) cast().leave(seat);
+    for (const NodeId node : unbanned_) cast().leave(node);
     kicked_.merge(unbanned_);
-    for (const Seat seat : kicked_) std::erase(standing_, cast().name(seat));
+    for (const NodeId node : kicked_) std::erase(standing_, cast().name(node));
     std::ranges::sort(standing_);
     std::erase_if(standing_,
                   [&](const std::string& name) { return chair_goes && ordered_.contains(name); });
@@ -52,25 +52,25 @@ class Outage {
 
  private:
   scenario::Cast& cast() { return people_.cast(); }
-  Seat one_of(const Seats& seats) { return seats[random_.below(seats.size())]; }
-  Seats guests() const {
-    Seats seats = people_.members();
-    std::erase(seats, kChair);
-    return seats;
+  NodeId one_of(const Nodes& nodes) { return nodes[random_.below(nodes.size())]; }
+  Nodes guests() const {
+    Nodes nodes = people_.members();
+    std::erase(nodes, kChair);
+    return nodes;
   }
   bool has_kicked_before() {
-    for (Seat seat = 0; seat < cast().size(); ++seat) {
-      if (cast()[seat].kicked) return true;
+    for (NodeId node = 0; node < cast().size(); ++node) {
+      if (cast()[node].kicked) return true;
     }
     return false;
   }
   // A page needs a server to open a connection.
-  Seats programs() {
-    Seats seats = people_.members();
-    std::erase_if(seats, [this](Seat seat) {
-      return cast()[seat].plan.client != scenario::Client::kProgram;
+  Nodes programs() {
+    Nodes nodes = people_.members();
+    std::erase_if(nodes, [this](NodeId node) {
+      return cast()[node].plan.client != scenario::Client::kProgram;
     });
-    return seats;
+    return nodes;
   }
   // Voters spread nothing that is unsaved.
   bool can_do_without_servers() {
@@ -78,7 +78,7 @@ class Outage {
   }
 
   void give_an_order() {
-    const Seat guest = one_of(guests());
+    const NodeId guest = one_of(guests());
     if (unbanned_.contains(guest)) return;
     if (kicked_.contains(guest)) return lift_kick(guest);
     const std::string name(cast().name(guest));
@@ -100,13 +100,13 @@ class Outage {
     if (kind == kMute) standing_.push_back(name);
   }
 
-  void lift_kick(Seat guest) {
+  void lift_kick(NodeId guest) {
     if (!call_.observer().is_kept_by_servers()) return;
     people_.ask(kChair, kUnban, guest);
     unbanned_.insert(kicked_.extract(guest));
   }
 
-  void disturb(Seat guest) {
+  void disturb(NodeId guest) {
     const uint64_t kind = random_.below(5);
     if (!cast()[guest].is_up()) return cast().start(guest);
     // Nobody can tell one who goes with the servers from one who still reaches them.
@@ -120,17 +120,17 @@ class Outage {
   }
 
   void examine(bool chair_goes) {
-    for (const Seat seat : restless_) cast().resume(seat);
+    for (const NodeId node : restless_) cast().resume(node);
     people_.run_for(8s);
     if (chair_goes) random_.chance(0.5) ? cast().kill(kChair) : cast().leave(kChair);
     people_.run_for(4s);
     if (chair_goes && random_.chance(0.5)) cast().start(kChair);
     people_.run_for(12s);
-    Seats present = people_.members();
-    std::erase_if(present, [this](Seat seat) { return !cast()[seat].is_active(); });
+    Nodes present = people_.members();
+    std::erase_if(present, [this](NodeId node) { return !cast()[node].is_active(); });
     // Or the turns of several who are muted would add up to one long silence.
-    const Seat talker = call_.director().floors().holder(0);
-    for (const Seat speaker : present) {
+    const NodeId talker = call_.director().floors().holder(0);
+    for (const NodeId speaker : present) {
       examine_turn(speaker, present);
       call_.director().floors().give(0, talker);
       people_.run_for(1s);
@@ -138,42 +138,42 @@ class Outage {
   }
 
   // A stored mute stays until its unmute is stored too.
-  bool is_muted(Seat seat) {
-    const std::string name(cast().name(seat));
+  bool is_muted(NodeId node) {
+    const std::string name(cast().name(node));
     return std::ranges::count(stored_, name) > 0 || std::ranges::count(standing_, name) > 0;
   }
-  uint64_t packets_at(Seat seat) const {
-    return call_.machine(seat).peer()->stats().counters.packets_delivered;
+  uint64_t packets_at(NodeId node) const {
+    return call_.machine(node).peer()->stats().counters.packets_delivered;
   }
 
   // One who has restarted must allow for whoever is missing having muted it.
-  bool can_rule_out_orders(Seat speaker, const Seats& present) {
+  bool can_rule_out_orders(NodeId speaker, const Nodes& present) {
     return cast()[speaker].has_connected ||
            (!has_one_vanished_ && kicked_.empty() && present == people_.members());
   }
 
-  void examine_turn(Seat speaker, const Seats& present) {
+  void examine_turn(NodeId speaker, const Nodes& present) {
     const bool may_chat = speaker == kChair || std::ranges::count(standing_, "a limit") == 0;
     if (may_chat) people_.chat(speaker);
     call_.director().floors().give(0, speaker);
     people_.run_for(1500ms);
-    std::map<Seat, uint64_t> before;
-    for (const Seat seat : present) before[seat] = packets_at(seat);
+    std::map<NodeId, uint64_t> before;
+    for (const NodeId node : present) before[node] = packets_at(node);
     people_.run_for(1s);
     const bool has_floor = call_.director().floors().holder(0) == speaker;
-    for (const Seat seat : present) {
-      if (seat == speaker || (kicked_.contains(seat) && kicked_.contains(speaker))) continue;
-      const bool hears = has_floor && packets_at(seat) > before[seat];
-      const bool reads = may_chat && people_.has_seen_last_line(seat);
-      if (kicked_.contains(seat) || kicked_.contains(speaker)) {
-        people_.expect(!hears && !reads, "a waiting kick is not obeyed", seat);
+    for (const NodeId node : present) {
+      if (node == speaker || (kicked_.contains(node) && kicked_.contains(speaker))) continue;
+      const bool hears = has_floor && packets_at(node) > before[node];
+      const bool reads = may_chat && people_.has_seen_last_line(node);
+      if (kicked_.contains(node) || kicked_.contains(speaker)) {
+        people_.expect(!hears && !reads, "a waiting kick is not obeyed", node);
         continue;
       }
-      people_.expect(reads || !may_chat, "is not shown an unsaved line", seat);
+      people_.expect(reads || !may_chat, "is not shown an unsaved line", node);
       if (is_muted(speaker)) {
-        people_.expect(!hears, "a waiting mute is not obeyed", seat);
+        people_.expect(!hears, "a waiting mute is not obeyed", node);
       } else if (has_floor && can_rule_out_orders(speaker, present)) {
-        people_.expect(hears, "does not hear another in an outage", seat);
+        people_.expect(hears, "does not hear another in an outage", node);
       }
     }
   }
@@ -185,9 +185,9 @@ class Outage {
   std::vector<std::string> standing_;
   std::vector<std::string> stored_ = standing_;
   std::set<std::string> ordered_;  // muted or unmuted in this outage
-  Seats restless_;
-  std::set<Seat> kicked_;  // or about to be
-  std::set<Seat> unbanned_;
+  Nodes restless_;
+  std::set<NodeId> kicked_;  // or about to be
+  std::set<NodeId> unbanned_;
   bool has_one_vanished_ = false;
 };
 

@@ -41,30 +41,30 @@ void Transcript::tell(Time now, std::string_view who, std::string_view what) {
 }
 
 std::string_view Transcript::name(scenario::Station station) const {
-  if (station != kNoSeat && scenario::is_rendezvous(station)) return "rendezvous";
+  if (station != kNoNode && scenario::is_rendezvous(station)) return "rendezvous";
   return call_.cast().name(station);
 }
 
-std::string Transcript::subtree(Seat seat, int depth) const {
+std::string Transcript::subtree(NodeId node, int depth) const {
   const check::CallObserver& observer = call_.observer();
   std::vector<std::string> children;
-  for (Seat child = 0; child < call_.cast().size() && depth < call_.cast().size(); ++child) {
-    if (call_.cast()[child].is_up() && observer.parent_of(child) == seat) {
+  for (NodeId child = 0; child < call_.cast().size() && depth < call_.cast().size(); ++child) {
+    if (call_.cast()[child].is_up() && observer.parent_of(child) == node) {
       children.push_back(subtree(child, depth + 1));
     }
   }
-  const std::string self = fmt::format("{}{}", name(seat), observer.is_voter(seat) ? "*" : "");
+  const std::string self = fmt::format("{}{}", name(node), observer.is_voter(node) ? "*" : "");
   return children.empty() ? self : fmt::format("{}({})", self, fmt::join(children, " "));
 }
 
 std::string Transcript::tree() const {
   std::vector<std::string> roots;
-  for (Seat seat = 0; seat < call_.cast().size(); ++seat) {
-    const Seat parent = call_.observer().parent_of(seat);
-    const bool is_root = parent == kNoSeat || !call_.cast()[parent].is_up();
-    if (!call_.cast()[seat].is_up() || !is_root) continue;
+  for (NodeId node = 0; node < call_.cast().size(); ++node) {
+    const NodeId parent = call_.observer().parent_of(node);
+    const bool is_root = parent == kNoNode || !call_.cast()[parent].is_up();
+    if (!call_.cast()[node].is_up() || !is_root) continue;
     roots.push_back(
-        fmt::format("{} {}", seat == call_.observer().host() ? "host" : "loose", subtree(seat, 0)));
+        fmt::format("{} {}", node == call_.observer().host() ? "host" : "loose", subtree(node, 0)));
   }
   return fmt::to_string(fmt::join(roots, ", "));
 }
@@ -74,15 +74,15 @@ void Transcript::on_note(Time now, std::string_view line) {
   tell(now, "==", line);
 }
 
-void Transcript::on_request(Time now, Seat seat, const Request& request) {
-  tell(now, name(seat),
+void Transcript::on_request(Time now, NodeId node, const Request& request) {
+  tell(now, name(node),
        fmt::format("request {}: {} {}", request.id, name_of(request.kind), request.target));
 }
 
 std::string Transcript::describe(const Trace& step) const {
   std::string text(name_of(step.kind));
   const auto add = [&](const auto& part) { text += fmt::format(" {}", part); };
-  if (step.other != kNobody) add(name(call_.seat_of(step.other)));
+  if (step.other != kNobody) add(name(call_.node_of(step.other)));
   if (step.generation != Generation{}) {
     add(fmt::format("g{}.{}", step.generation.incarnation, step.generation.counter));
   }
@@ -90,7 +90,7 @@ std::string Transcript::describe(const Trace& step) const {
   if (step.epoch != Epoch{}) {
     add(fmt::format("epoch {}.{}.{}", step.epoch.term, step.epoch.count, step.epoch.run));
   }
-  for (const MemberId voter : step.voters) add(name(call_.seat_of(voter)));
+  for (const MemberId voter : step.voters) add(name(call_.node_of(voter)));
   if (step.kind == TraceKind::kAttemptBegan) {
     add(std::array{"(planned)", "(repair)", "(standby)"}.at(step.detail));
   } else if (step.kind == TraceKind::kAttemptAborted) {
@@ -103,18 +103,18 @@ std::string Transcript::describe(const Trace& step) const {
   return text;
 }
 
-void Transcript::on_trace(Time now, Seat seat, const Trace& step) {
+void Transcript::on_trace(Time now, NodeId node, const Trace& step) {
   if (packets_ || !(is_per_packet(step.kind) || is_renewal(step.kind)))
-    tell(now, name(seat), describe(step));
+    tell(now, name(node), describe(step));
 }
 
-void Transcript::on_event(Time now, Seat seat, const Event& event) {
+void Transcript::on_event(Time now, NodeId node, const Event& event) {
   if (const auto* applied = std::get_if<Applied>(&event); applied && !packets_) {
     if (applied->index <= newest_applied_) return;
     newest_applied_ = applied->index;
   }
   const std::string words = std::visit(EventWords{}, event);
-  if (!words.empty()) tell(now, name(seat), words);
+  if (!words.empty()) tell(now, name(node), words);
 }
 
 // A member's own turn on a floor is no gap in what it hears.
@@ -123,14 +123,14 @@ void Transcript::on_capture(Time now, const check::Stamp& stamp) {
   if (last != last_audio_.end()) last->second = now;
 }
 
-void Transcript::on_deliver(Time now, Seat seat, const MediaPacket& packet) {
+void Transcript::on_deliver(Time now, NodeId node, const MediaPacket& packet) {
   const std::optional<check::Stamp> stamp = check::read_synthetic(packet.payload);
-  if (!stamp) return tell(now, name(seat), "delivers a damaged packet");
+  if (!stamp) return tell(now, name(node), "delivers a damaged packet");
   const bool audio = stamp->kind == MediaKind::kAudio;
   const bool on_floor = stamp->floor != check::kNoFloor;
   const Duration age = now - stamp->captured;
   if (packets_) {
-    tell(now, name(seat),
+    tell(now, name(node),
          fmt::format("delivers {}{} {}{} part {}/{} of {}, {:.1f} ms old",
                      on_floor ? fmt::format("floor {} ", stamp->floor) : "",
                      audio ? "audio" : "video", stamp->number,
@@ -138,10 +138,10 @@ void Transcript::on_deliver(Time now, Seat seat, const MediaPacket& packet) {
                      stamp->parts, name(stamp->speaker), to_ms(age)));
   }
   if (!audio || !on_floor || age > kUseless) return;
-  const auto [last, is_first] = last_audio_.try_emplace({seat, stamp->floor}, now);
-  if (is_first) tell(now, name(seat), fmt::format("first hears floor {}", stamp->floor));
+  const auto [last, is_first] = last_audio_.try_emplace({node, stamp->floor}, now);
+  if (is_first) tell(now, name(node), fmt::format("first hears floor {}", stamp->floor));
   if (const Duration gap = now - std::exchange(last->second, now); gap > kGapWorthTelling) {
-    tell(now, name(seat),
+    tell(now, name(node),
          fmt::format("hears floor {} again after {:.0f} ms", stamp->floor, to_ms(gap)));
   }
 }

@@ -23,8 +23,8 @@ HostedCall::HostedCall(const scenario::CallPlan& plan, Placement placement, Faci
           plan.scenario().incidents,
           [](const auto& incident) { return incident.action == scenario::Action::kSabotage; })),
       record_(truth_, placement_.machines()),
-      witness_(truth_, record_.results, placement_.machines().size() > 1,
-               plan.scenario().incidents.size()),
+      judge_(truth_, record_.results, placement_.machines().size() > 1,
+             plan.scenario().incidents.size()),
       network_(plan_),
       director_(plan_, network_, *this),
       servers_(plan.scenario().servers),
@@ -34,17 +34,17 @@ HostedCall::HostedCall(const scenario::CallPlan& plan, Placement placement, Faci
 }
 
 void HostedCall::add_place(MachineIndex machine) {
-  const auto seat = static_cast<Seat>(places_.size());
+  const auto node = static_cast<NodeId>(places_.size());
   Place& place = places_.emplace_back(Place{machine, &facilities_.bundler_for(machine)});
   if (machine != facilities_.machine.index) return;
-  place.member = std::make_unique<Member>(*this, seat, facilities_);
+  place.member = std::make_unique<Member>(*this, node, facilities_);
   members_.push_back(place.member.get());
 }
 
 void HostedCall::begin(Time now) {
   time_ = std::max(now, Time{});
   record_.open(*facilities_.notebook, facilities_.machine.began_late);
-  witness_.listen(
+  judge_.listen(
       [this](check::Violation kind, std::string_view reason) { record_.add(kind, now_, reason); });
   for (const MachineIndex machine : placement_.machines()) {
     const auto neighbour = facilities_.neighbours.find(machine);
@@ -56,10 +56,10 @@ void HostedCall::begin(Time now) {
     direct_until(time_);
     replaying_ = false;
     claims_from_ = now_ + kCatchUp;
-    for (Seat seat = 0; seat < director_.cast().size(); ++seat) {
-      std::optional<PeerConfig> config = std::exchange(places_[seat].held_back, std::nullopt);
+    for (NodeId node = 0; node < director_.cast().size(); ++node) {
+      std::optional<PeerConfig> config = std::exchange(places_[node].held_back, std::nullopt);
       if (!config) continue;
-      start(seat, std::move(*config), DiskFate::kIntact);
+      start(node, std::move(*config), DiskFate::kIntact);
     }
   }
   arm();
@@ -93,10 +93,10 @@ void HostedCall::run(const Task& task) {
       arrive(task.datagram, task.due);
       break;
     case Task::Kind::kDelivery:
-      places_[task.seat].member->receive(task.datagram);
+      places_[task.node].member->receive(task.datagram);
       break;
     case Task::Kind::kMemberWakes:
-      places_[task.seat].member->wake(task.due);
+      places_[task.node].member->wake(task.due);
       break;
     case Task::Kind::kCallWakes:
       if (task.due < wakes_at_) return;
@@ -137,18 +137,17 @@ void HostedCall::arm() {
 void HostedCall::tick() {
   while (next_tick_ <= now_) next_tick_ += CallObserver::kTickInterval;
   for (Member* member : members_) member->outline();
-  record(kNoSeat, Tick{std::exchange(bytes_since_tick_, 0)});
+  record(kNoNode, Tick{std::exchange(bytes_since_tick_, 0)});
   if (!neighbours_.empty()) {
-    Time horizon = std::min(now_, witness_.checked_until() + kCheckedAtOnce);
+    Time horizon = std::min(now_, judge_.checked_until() + kCheckedAtOnce);
     for (const Neighbour* neighbour : neighbours_) {
       horizon = std::min(horizon, neighbour->complete_until());
     }
-    witness_.check_until(horizon);
+    judge_.check_until(horizon);
     for (uint32_t floor = 0; may_claim() && floor < truth_.floors; ++floor) settle_floor(floor);
   }
   const Duration past_end = now_ - truth_.measured_until;
-  if (past_end >= (witness_.settled() ? CallObserver::kRunOut : CallObserver::kLongestRunOut))
-    end();
+  if (past_end >= (judge_.settled() ? CallObserver::kRunOut : CallObserver::kLongestRunOut)) end();
 }
 
 void HostedCall::end() {
@@ -159,8 +158,8 @@ void HostedCall::end() {
 void HostedCall::on_stall(Time from, Time until) {
   if (has_ended()) return;
   const auto mark_all = [&](bool paused) {
-    for (Seat seat = 0; seat < director_.cast().size(); ++seat) {
-      if (plays(seat) && places_[seat].member->is_awake()) announce(seat, Paused{paused});
+    for (NodeId node = 0; node < director_.cast().size(); ++node) {
+      if (plays(node) && places_[node].member->is_awake()) announce(node, Paused{paused});
     }
   };
   now_ = std::max(now_, from);
@@ -180,103 +179,103 @@ void HostedCall::finish() {
     return neighbour->is_present() &&
            std::pair(neighbour->began_late(), neighbour->machine()) < own;
   });
-  witness_.finish(ended_at_, !outranked);
+  judge_.finish(ended_at_, !outranked);
   record_.close(ended_at_);
 }
 
-void HostedCall::add_member(Seat seat, const scenario::MemberPlan& member,
+void HostedCall::add_member(NodeId node, const scenario::MemberPlan& member,
                             const check::Access& access) {
-  if (seat == places_.size()) {
+  if (node == places_.size()) {
     // Housemates share the queues of one link, so they share a machine.
-    const Seat first = member.lives_with == kNoSeat ? seat : member.lives_with;
+    const NodeId first = member.lives_with == kNoNode ? node : member.lives_with;
     add_place(placement_.machine_of(first, member.region));
   }
-  // A moment early, to come before any machine's note of this seat.
-  Seated seated{plan_.truth(seat, member, access),
-                real_suite().member_id_of_identity(plan_.config(seat, member, 0).identity)};
-  seated.member.local = places_[seat].member != nullptr;
+  // A moment early, to come before any machine's note of this node.
+  Added added{plan_.truth(node, member, access),
+              real_suite().member_id_of_identity(plan_.config(node, member, 0).identity)};
+  added.member.local = places_[node].member != nullptr;
   const Time time = std::max(now_ - 2us, Time{});
-  witness_.record(time, seat, seated);
-  witness_.follow({time, seat, seated});
-  record_.add({time, seat, seated});
+  judge_.record(time, node, added);
+  judge_.follow({time, node, added});
+  record_.add({time, node, added});
 }
 
-void HostedCall::start(Seat seat, PeerConfig config, DiskFate disk) {
-  Place& place = places_[seat];
+void HostedCall::start(NodeId node, PeerConfig config, DiskFate disk) {
+  Place& place = places_[node];
   if (!place.member) return;
   const Started started{disk};
   if (replaying_) {
     for (const Fact& fact : {Fact{started}, Fact{Lost{}}}) {
-      std::visit([&](const auto& each) { record(seat, each); }, fact);
-      witness_.follow({now_, seat, fact});
+      std::visit([&](const auto& each) { record(node, each); }, fact);
+      judge_.follow({now_, node, fact});
     }
-    record_.add({now_, seat, Lost{}});
+    record_.add({now_, node, Lost{}});
     place.held_back = std::move(config);
     return;
   }
-  announce(seat, started, true);
-  if (stalled_) announce(seat, Paused{true});
+  announce(node, started, true);
+  if (stalled_) announce(node, Paused{true});
   config.owner = scenario::kAbsentOwner;
   config.deed = plan_.deed(real_suite(), config.owner);
-  place.member->start(std::move(config), director_.cast()[seat].plan.drift_ppm);
+  place.member->start(std::move(config), director_.cast()[node].plan.drift_ppm);
 }
 
-void HostedCall::stop(Seat seat, DiskFate disk) {
-  places_[seat].held_back.reset();
-  if (!plays(seat)) return;
-  announce(seat, Stopped{}, true);
-  places_[seat].member->stop(disk);
+void HostedCall::stop(NodeId node, DiskFate disk) {
+  places_[node].held_back.reset();
+  if (!plays(node)) return;
+  announce(node, Stopped{}, true);
+  places_[node].member->stop(disk);
 }
 
-void HostedCall::set_paused(Seat seat, bool paused) {
-  if (!plays(seat)) return;
-  announce(seat, Paused{paused || stalled_});
-  places_[seat].member->set_paused(paused);
+void HostedCall::set_paused(NodeId node, bool paused) {
+  if (!plays(node)) return;
+  announce(node, Paused{paused || stalled_});
+  places_[node].member->set_paused(paused);
 }
 
-void HostedCall::leave(Seat seat) {
-  if (!plays(seat)) return;
-  announce(seat, Leaving{});
-  places_[seat].member->feed([](Peer& peer, Time local) { peer.leave(local); });
+void HostedCall::leave(NodeId node) {
+  if (!plays(node)) return;
+  announce(node, Leaving{});
+  places_[node].member->feed([](Peer& peer, Time local) { peer.leave(local); });
 }
 
-void HostedCall::give_notice(Seat seat, scenario::Notice notice) {
-  if (!plays(seat)) return;
-  places_[seat].member->feed([&](Peer& peer, Time local) {
+void HostedCall::give_notice(NodeId node, scenario::Notice notice) {
+  if (!plays(node)) return;
+  places_[node].member->feed([&](Peer& peer, Time local) {
     if (notice == scenario::Notice::kAboutToSleep) return peer.prepare_to_sleep(local);
-    peer.set_local_addresses({network_.socket_address(seat)});
+    peer.set_local_addresses({network_.socket_address(node)});
     peer.network_changed(local);
   });
 }
 
-void HostedCall::submit(Seat seat, const Request& request) {
-  if (!plays(seat)) return;
-  places_[seat].member->feed([&](Peer& peer, Time local) {
-    announce(seat, request);
+void HostedCall::submit(NodeId node, const Request& request) {
+  if (!plays(node)) return;
+  places_[node].member->feed([&](Peer& peer, Time local) {
+    announce(node, request);
     peer.submit(local, request);
   });
 }
 
-void HostedCall::publish(Seat seat, const MediaPacket& packet) {
-  places_[seat].member->feed([&](Peer& peer, Time local) { peer.publish(local, packet); });
+void HostedCall::publish(NodeId node, const MediaPacket& packet) {
+  places_[node].member->feed([&](Peer& peer, Time local) { peer.publish(local, packet); });
 }
 
-void HostedCall::set_access(Seat seat, const check::Access& access) {
-  if (places_[seat].member) announce(seat, access);
+void HostedCall::set_access(NodeId node, const check::Access& access) {
+  if (places_[node].member) announce(node, access);
 }
 
-void HostedCall::bulk_measured(scenario::Occasion occasion, Seat victim,
+void HostedCall::bulk_measured(scenario::Occasion occasion, NodeId victim,
                                const scenario::BulkUse& use) {
   if (plays(victim)) use.add_to(check::grown(record_.results.events, occasion.incident));
 }
 
-void HostedCall::struck(scenario::Occasion occasion, Seat victim, check::Blow blow) {
-  if (replaying_ || (victim != kNoSeat && !plays(victim))) return;
+void HostedCall::struck(scenario::Occasion occasion, NodeId victim, check::Blow blow) {
+  if (replaying_ || (victim != kNoNode && !plays(victim))) return;
   const Struck fact{occasion.incident, occasion.round, blow};
   record(victim, fact);
   if (blow == check::Blow::kRemoves) record_.add_strike(now_, occasion.incident);
   // A moment early, so that the others' checkers see the call as it was before any blow.
-  if (victim != kNoSeat) tell({now_ - 1us, victim, fact});
+  if (victim != kNoNode) tell({now_ - 1us, victim, fact});
 }
 
 }  // namespace lanternhall::swarm

@@ -6,12 +6,12 @@
 #include "swarm/call/member.h"
 #include "swarm/call/task_queue.h"
 #include "swarm/fleet/placement.h"
-#include "swarm/notes/witness.h"
+#include "swarm/notes/judge.h"
 
 namespace lanternhall::swarm {
 
 // One machine's part in one call. Each of the call's machines runs its own copy of the director and
-// the link model, and acts only on its own seats. What becomes of a seat is told by its own
+// the link model, and acts only on its own nodes. What becomes of a node is told by its own
 // machine's notes alone, so copies that disagree may strike another victim but mislead no checker.
 class HostedCall final : private scenario::Stage {
  public:
@@ -45,19 +45,19 @@ class HostedCall final : private scenario::Stage {
 
   // ---- From its members.
   const Time& time() const { return time_; }
-  void wake_at(Time time, Seat seat) {
-    tasks_.add({time, nullptr, Task::Kind::kMemberWakes, seat});
+  void wake_at(Time time, NodeId node) {
+    tasks_.add({time, nullptr, Task::Kind::kMemberWakes, node});
   }
-  void send(Seat sender, const Address& to, ByteView bytes, Cargo cargo);
-  void on_link(Seat seat, const check::LinkEnd& end) { announce(seat, end); }
-  void on_control(Seat seat, scenario::Station from);
-  void on_trace(Seat seat, Trace step);
-  void on_event(Seat seat, const Event& event);
-  void outline(Seat seat, Footprint& footprint) const;
+  void send(NodeId sender, const Address& to, ByteView bytes, Cargo cargo);
+  void on_link(NodeId node, const check::LinkEnd& end) { announce(node, end); }
+  void on_control(NodeId node, scenario::Station from);
+  void on_trace(NodeId node, Trace step);
+  void on_event(NodeId node, const Event& event);
+  void outline(NodeId node, Footprint& footprint) const;
   // For this machine's checker alone.
   template <class T>
-  void record(Seat seat, const T& fact) {
-    witness_.record(now_, seat, fact);
+  void record(NodeId node, const T& fact) {
+    judge_.record(now_, node, fact);
   }
 
  private:
@@ -72,39 +72,39 @@ class HostedCall final : private scenario::Stage {
   // The newest word of any machine on who holds a floor.
   struct Claim {
     Time time = kLongAgo;
-    Seat seat = kNoSeat;
+    NodeId node = kNoNode;
     uint64_t changes = 0;
     friend auto operator<=>(const Claim&, const Claim&) = default;
   };
 
-  void add_member(Seat seat, const scenario::MemberPlan& member,
+  void add_member(NodeId node, const scenario::MemberPlan& member,
                   const check::Access& access) override;
-  void start(Seat seat, PeerConfig config, scenario::DiskFate disk) override;
-  void stop(Seat seat, scenario::DiskFate disk) override;
-  void set_paused(Seat seat, bool paused) override;
-  void leave(Seat seat) override;
-  void give_notice(Seat seat, scenario::Notice notice) override;
-  void submit(Seat seat, const Request& request) override;
-  void publish(Seat seat, const MediaPacket& packet) override;
+  void start(NodeId node, PeerConfig config, scenario::DiskFate disk) override;
+  void stop(NodeId node, scenario::DiskFate disk) override;
+  void set_paused(NodeId node, bool paused) override;
+  void leave(NodeId node) override;
+  void give_notice(NodeId node, scenario::Notice notice) override;
+  void submit(NodeId node, const Request& request) override;
+  void publish(NodeId node, const MediaPacket& packet) override;
   void set_server_up(size_t server, bool up, scenario::DiskFate disk) override;
-  void set_access(Seat seat, const check::Access& access) override;
-  void floor_passed(uint32_t floor, Seat holder) override;
-  void captured(const check::Stamp& stamp) override { record(kNoSeat, stamp); }
-  void struck(scenario::Occasion occasion, Seat victim, check::Blow blow) override;
-  void bulk_measured(scenario::Occasion occasion, Seat victim,
+  void set_access(NodeId node, const check::Access& access) override;
+  void floor_passed(uint32_t floor, NodeId holder) override;
+  void captured(const check::Stamp& stamp) override { record(kNoNode, stamp); }
+  void struck(scenario::Occasion occasion, NodeId victim, check::Blow blow) override;
+  void bulk_measured(scenario::Occasion occasion, NodeId victim,
                      const scenario::BulkUse& use) override;
-  Seat host() const override { return witness_.roles().host(); }
-  Seat root() const override { return witness_.roles().root(); }
-  bool has_able_host() const override { return witness_.roles().can_acknowledge(host()); }
-  Seat parent_of(Seat seat) const override { return witness_.roles().parent_of(seat); }
-  bool has_children(Seat seat) const override { return witness_.roles().has_children(seat); }
-  bool is_voter(Seat seat) const override { return witness_.roles().is_voter(seat); }
-  Seat seat_of(MemberId member) const override { return witness_.roles().seat_of(member); }
-  bool is_apart(Seat seat) const override { return witness_.roles().is_apart(seat); }
-  bool is_local(Seat seat) const override { return plays(seat) && !stalled_; }
+  NodeId host() const override { return judge_.roles().host(); }
+  NodeId root() const override { return judge_.roles().root(); }
+  bool has_able_host() const override { return judge_.roles().can_acknowledge(host()); }
+  NodeId parent_of(NodeId node) const override { return judge_.roles().parent_of(node); }
+  bool has_children(NodeId node) const override { return judge_.roles().has_children(node); }
+  bool is_voter(NodeId node) const override { return judge_.roles().is_voter(node); }
+  NodeId node_of(MemberId member) const override { return judge_.roles().node_of(member); }
+  bool is_apart(NodeId node) const override { return judge_.roles().is_apart(node); }
+  bool is_local(NodeId node) const override { return plays(node) && !stalled_; }
 
   // hosted_call.cpp: the stage.
-  bool plays(Seat seat) const { return places_[seat].member && !replaying_; }
+  bool plays(NodeId node) const { return places_[node].member && !replaying_; }
   void add_place(MachineIndex machine);
   void run(const Task& task);
   void direct_until(Time time);
@@ -122,14 +122,14 @@ class HostedCall final : private scenario::Stage {
   void on_server_datagram(const Envelope& envelope, ByteView bytes);
   // hosted_call_notes.cpp: keeping in step with the other machines.
   void tell(const Note& note, bool urgent = false);
-  void announce(Seat seat, Fact fact, bool urgent = false);
+  void announce(NodeId node, Fact fact, bool urgent = false);
   void follow(const Note& note);
-  void claim(uint32_t floor, Seat holder);
+  void claim(uint32_t floor, NodeId holder);
   void settle_floor(uint32_t floor);
   // False if the newest claim is of no use.
   bool follow_claim(uint32_t floor);
   bool may_claim() const;
-  std::vector<Seat> seats_on(MachineIndex machine) const;
+  std::vector<NodeId> nodes_on(MachineIndex machine) const;
 
   Facilities& facilities_;
   const scenario::CallPlan plan_;
@@ -151,14 +151,14 @@ class HostedCall final : private scenario::Stage {
   bool has_saboteur_;
   std::vector<Neighbour*> neighbours_;
   CallRecord record_;
-  Witness witness_;
+  Judge judge_;
   scenario::Network network_;
   scenario::Director director_;
   std::vector<Place> places_;
   scenario::ServerStatus servers_;
   std::multimap<Time, Note> to_follow_;
   std::vector<Claim> claims_;
-  std::map<std::pair<Seat, Seat>, Time> next_reached_;
+  std::map<std::pair<NodeId, NodeId>, Time> next_reached_;
 };
 
 }  // namespace lanternhall::swarm

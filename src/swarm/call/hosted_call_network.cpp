@@ -2,7 +2,7 @@
 
 namespace lanternhall::swarm {
 
-void HostedCall::send(Seat sender, const Address& to, ByteView bytes, Cargo cargo) {
+void HostedCall::send(NodeId sender, const Address& to, ByteView bytes, Cargo cargo) {
   bytes_since_tick_ += bytes.size();
   const auto [route, arrivals] = network_.depart(sender, to, bytes.size(), time_);
   for (const Time arrival : arrivals) {
@@ -41,13 +41,13 @@ void HostedCall::expect(Time arrival, const scenario::Route& route, ByteView byt
               Task::Kind::kArrival, route.receiver});
 }
 
-void HostedCall::outline(Seat seat, Footprint& footprint) const {
-  footprint.add_bytes(&places_[seat], kCacheLineBytes);
-  network_.outline(seat, footprint);
+void HostedCall::outline(NodeId node, Footprint& footprint) const {
+  footprint.add_bytes(&places_[node], kCacheLineBytes);
+  network_.outline(node, footprint);
 }
 
 void HostedCall::arrive(sim::Datagram* datagram, Time due) {
-  const Seat receiver = datagram->route.receiver;
+  const NodeId receiver = datagram->route.receiver;
   const std::optional<Time> through = receiver < director_.cast().size()
                                           ? network_.arrive(datagram->route, datagram->size, due)
                                           : std::nullopt;

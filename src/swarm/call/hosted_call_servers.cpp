@@ -16,7 +16,7 @@ void HostedCall::on_servers_changed() {
     if (facilities_.servers.is_silent(server))
       heard.set_up(server, false, scenario::DiskFate::kIntact);
   }
-  record(kNoSeat, RendezvousUp{heard.any_is_up(), heard.keeper_is_up(), heard.sound()});
+  record(kNoNode, RendezvousUp{heard.any_is_up(), heard.keeper_is_up(), heard.sound()});
 }
 
 // An outage of only some calls cannot stop the servers that all share, so it hides them.

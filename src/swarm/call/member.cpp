@@ -21,13 +21,13 @@ bool has_old_disks(const scenario::Scenario& scenario) {
 
 }  // namespace
 
-Member::Member(HostedCall& call, Seat seat, Facilities& facilities)
+Member::Member(HostedCall& call, NodeId node, Facilities& facilities)
     : call_(call),
       now_(call.time()),
-      seat_(seat),
+      node_(node),
       facilities_(facilities),
       disk_(facilities, now_,
-            facilities.machine.state_folder / fmt::format("{}-{}", call.number(), seat),
+            facilities.machine.state_folder / fmt::format("{}-{}", call.number(), node),
             has_old_disks(call.plan().scenario()), [this](WriteId write, Time done) {
               answers_.push_back({write, done});
               wake_by(done);
@@ -37,7 +37,7 @@ void Member::start(PeerConfig config, double drift_ppm) {
   config.suite = &wiretap_;
   config.entropy = random_secret();
   config_ = std::move(config);
-  clock_ = {kUptime * (1 + seat_), drift_ppm};
+  clock_ = {kUptime * (1 + node_), drift_ppm};
   disk_.open([this](const StoredState& stored) {
     config_->creates_call &= stored.header.empty();  // as after its machine's restart
     stored_ = stored;
@@ -70,7 +70,7 @@ void Member::receive(sim::Datagram* datagram) {
     return unread_.push_back(datagram);
   }
   feed([&](Peer& peer, Time local) {
-    if (datagram->cargo == Cargo::kControl) call_.on_control(seat_, datagram->route.sender);
+    if (datagram->cargo == Cargo::kControl) call_.on_control(node_, datagram->route.sender);
     peer.handle_datagram(local, datagram->route.source(), datagram->bytes());
     wiretap_.on_handled();
   });
@@ -86,7 +86,7 @@ void Member::wake(Time due) {
     peer_.emplace(*config_, *stored_, driver, clock_.read(now_));
     if (!peer_->failure().empty()) throw std::runtime_error(peer_->failure());
     stored_.reset();
-    peer_->watch(clock_.read(now_), call_.plan().watching(seat_));
+    peer_->watch(clock_.read(now_), call_.plan().watching(node_));
   }
   feed([&](Peer& peer, Time local) {
     for (; !answers_.empty() && answers_.front().done <= now_; answers_.erase(answers_.begin()))
@@ -101,7 +101,7 @@ void Member::wake(Time due) {
 void Member::outline() {
   footprint_.clear();
   if (!peer_) return;
-  call_.outline(seat_, footprint_);
+  call_.outline(node_, footprint_);
   peer_->outline(footprint_);
 }
 
@@ -117,11 +117,11 @@ void Member::wake_by(Time time) {
   time = std::clamp(time, now_, now_ + kLongestWait);
   if (time >= wakes_at_) return;
   wakes_at_ = time;
-  call_.wake_at(time, seat_);
+  call_.wake_at(time, node_);
 }
 
 void Member::send(const Address& to, ByteView datagram, Cargo cargo) {
-  call_.send(seat_, to, datagram, cargo);
+  call_.send(node_, to, datagram, cargo);
 }
 
 void Member::read(const DiskRead& read) {
@@ -132,17 +132,17 @@ void Member::read(const DiskRead& read) {
 }
 
 void Member::deliver(MemberId speaker, const MediaPacket& packet) {
-  call_.record(seat_, check::read_delivery(speaker, packet, wiretap_.handling()));
+  call_.record(node_, check::read_delivery(speaker, packet, wiretap_.handling()));
 }
 
-void Member::overhear(const check::LinkEnd& fact) { call_.on_link(seat_, fact); }
+void Member::overhear(const check::LinkEnd& fact) { call_.on_link(node_, fact); }
 
-void Member::overhear(const check::Opened& fact) { call_.record(seat_, fact); }
+void Member::overhear(const check::Opened& fact) { call_.record(node_, fact); }
 
-void Member::overhear(const check::Sealed& fact) { call_.record(seat_, fact); }
+void Member::overhear(const check::Sealed& fact) { call_.record(node_, fact); }
 
-void Member::notify(const Event& event) { call_.on_event(seat_, event); }
+void Member::notify(const Event& event) { call_.on_event(node_, event); }
 
-void Member::trace(const Trace& step) { call_.on_trace(seat_, step); }
+void Member::trace(const Trace& step) { call_.on_trace(node_, step); }
 
 }  // namespace lanternhall::swarm

@@ -13,7 +13,7 @@ class HostedCall;
 // while it runs.
 class Member final : private Driver, private check::Wiretap::Listener {
  public:
-  Member(HostedCall& call, Seat seat, Facilities& facilities);
+  Member(HostedCall& call, NodeId node, Facilities& facilities);
 
   void prepare() { disk_.prepare(); }
   void start(PeerConfig config, double drift_ppm);
@@ -59,7 +59,7 @@ class Member final : private Driver, private check::Wiretap::Listener {
 
   HostedCall& call_;
   const Time& now_;  // the call's
-  Seat seat_;
+  NodeId node_;
   Facilities& facilities_;
   check::Wiretap wiretap_{real_suite(), *this};
   std::optional<Peer> peer_;

@@ -21,7 +21,7 @@ struct Task {
   Time due;
   sim::Datagram* datagram = nullptr;
   Kind kind = Kind::kCallWakes;
-  check::Seat seat = 0;
+  check::NodeId node = 0;
   uint16_t bytes = 0;  // of the datagram
   uint32_t serial = 0;
 

@@ -122,8 +122,8 @@ std::vector<Cell> Cell::spread(const scenario::Scenario& scenario,
       std::iota(waiting.begin(), waiting.end(), 0);
     }
     std::vector<size_t> regions;
-    for (Seat seat = 0; seat < plan.founders(); ++seat)
-      regions.push_back(plan.draw_member(seat).region);
+    for (NodeId node = 0; node < plan.founders(); ++node)
+      regions.push_back(plan.draw_member(node).region);
     const auto chosen = std::ranges::min_element(waiting, {}, [&](size_t cell) {
       size_t load = 0;
       for (const size_t region : regions) load += loads[cell][region];
@@ -201,42 +201,42 @@ std::vector<PlacedCall> Cell::place_calls() const {
 
 Placement::Placement(const scenario::CallPlan& plan, const Cell& cell, std::vector<size_t>& turns)
     : by_region_(plan.scenario().regions.size()) {
-  std::vector<size_t> seated(by_region_.size());
+  std::vector<size_t> added(by_region_.size());
   const auto take_next = [&](size_t region) {
     const std::vector<MachineIndex>& all = cell.machines_in(region);
-    const MachineIndex machine = all[(turns[region] + seated[region]) % all.size()];
-    if (seated[region]++ < all.size()) by_region_[region].push_back(machine);
+    const MachineIndex machine = all[(turns[region] + added[region]) % all.size()];
+    if (added[region]++ < all.size()) by_region_[region].push_back(machine);
     machines_.push_back(machine);
     return machine;
   };
   scenario::Households households;
-  std::vector<Seat> homes;  // of each founder: the first seat of its household
-  for (Seat seat = 0; seat < plan.founders(); ++seat) {
-    const scenario::MemberPlan member = households.house(seat, plan.draw_member(seat));
-    founders_.push_back(member.lives_with == kNoSeat ? take_next(member.region)
+  std::vector<NodeId> homes;  // of each founder: the first node of its household
+  for (NodeId node = 0; node < plan.founders(); ++node) {
+    const scenario::MemberPlan member = households.house(node, plan.draw_member(node));
+    founders_.push_back(member.lives_with == kNoNode ? take_next(member.region)
                                                      : founders_[member.lives_with]);
-    homes.push_back(member.lives_with == kNoSeat ? seat : member.lives_with);
+    homes.push_back(member.lives_with == kNoNode ? node : member.lives_with);
   }
   if (std::ranges::count(founders_, founders_.front()) == std::ssize(founders_)) {
-    const Seat last_home = std::ranges::max(homes);
+    const NodeId last_home = std::ranges::max(homes);
     const MachineIndex partner = cell.partner_of(founders_.front());
-    for (size_t seat = 0; seat < founders_.size(); ++seat) {
-      if (homes[seat] == last_home) founders_[seat] = partner;
+    for (size_t node = 0; node < founders_.size(); ++node) {
+      if (homes[node] == last_home) founders_[node] = partner;
     }
     machines_.push_back(partner);
   }
   for (size_t region = 0; region < by_region_.size(); ++region) {
-    turns[region] += seated[region];
-    if (seated[region] == 0 && takes_newcomers(plan, region)) take_next(region);
+    turns[region] += added[region];
+    if (added[region] == 0 && takes_newcomers(plan, region)) take_next(region);
   }
   std::ranges::sort(machines_);
   machines_.erase(std::unique(machines_.begin(), machines_.end()), machines_.end());
 }
 
-MachineIndex Placement::machine_of(Seat seat, size_t region) const {
-  if (seat < founders_.size()) return founders_[seat];
+MachineIndex Placement::machine_of(NodeId node, size_t region) const {
+  if (node < founders_.size()) return founders_[node];
   const std::vector<MachineIndex>& near = by_region_[region];
-  return near[seat % near.size()];
+  return near[node % near.size()];
 }
 
 }  // namespace lanternhall::swarm

@@ -7,8 +7,8 @@
 
 namespace lanternhall::swarm {
 
-using scenario::kNoSeat;
-using scenario::Seat;
+using scenario::kNoNode;
+using scenario::NodeId;
 
 struct PlacedCall;
 
@@ -71,7 +71,7 @@ class Placement {
   const std::vector<MachineIndex>& machines() const { return machines_; }
   bool uses(MachineIndex machine) const { return std::ranges::binary_search(machines_, machine); }
   const std::vector<MachineIndex>& founders() const { return founders_; }
-  MachineIndex machine_of(Seat seat, size_t region) const;
+  MachineIndex machine_of(NodeId node, size_t region) const;
 
  private:
   std::vector<MachineIndex> machines_;

@@ -18,24 +18,24 @@ class BasicBacklog {
   static constexpr bool kIsFrequent = (std::is_same_v<T, Frequent> || ...);
 
   template <class T>
-  void add(Time time, Seat seat, const T& fact) {
+  void add(Time time, NodeId node, const T& fact) {
     if constexpr (kIsFrequent<T>) {
-      append(Head{time, seat, kind_of<T>()});
+      append(Head{time, node, kind_of<T>()});
       append(fact);
     } else {
-      append(Head{time, seat, kRare});
+      append(Head{time, node, kRare});
       rare_.emplace_back(fact);
     }
   }
 
-  // Calls `read(time, seat, fact)` for each before `horizon`, and drops them.
+  // Calls `read(time, node, fact)` for each before `horizon`, and drops them.
   template <class Read>
   void take_before(Time horizon, Read read) {
     while (first_ < end_) {
       const auto head = peek<Head>();
       if (head.time >= horizon) break;
       first_ += sizeof head;
-      const auto pass = [&](const auto& fact) { read(head.time, head.seat, fact); };
+      const auto pass = [&](const auto& fact) { read(head.time, head.node, fact); };
       if (head.kind == kRare) {
         std::visit(pass, rare_.front());
         rare_.pop_front();
@@ -52,7 +52,7 @@ class BasicBacklog {
 
   struct Head {
     Time time;
-    Seat seat = 0;
+    NodeId node = 0;
     uint8_t kind = 0;
   };
 

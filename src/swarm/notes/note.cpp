@@ -9,7 +9,7 @@ namespace {
 template <class T>
 void fields(T& value, auto& code) {
   using Type = std::remove_const_t<T>;
-  if constexpr (std::is_same_v<Type, Seated>) {
+  if constexpr (std::is_same_v<Type, Added>) {
     code(value.member.name, value.member.access, value.member.local, value.member.camera,
          value.member.pins, value.id);
   } else if constexpr (std::is_same_v<Type, Started>) {
@@ -43,7 +43,7 @@ void fields(T& value, auto& code) {
   } else if constexpr (std::is_same_v<Type, Refused>) {
     code(value.request, value.may_have_applied);
   } else if constexpr (std::is_same_v<Type, JoinRefused>) {
-    code(value.why);
+    code(value.why, value.cause);
   } else if constexpr (std::is_same_v<Type, MeetingState>) {
     code(value.door, value.hands);
   } else if constexpr (std::is_same_v<Type, ModeratorsChanged>) {
@@ -138,7 +138,7 @@ struct Decoder {
 
 void encode(const Note& note, Writer& out) {
   Encoder encoder{out};
-  encoder(note.time, note.seat, note.fact.index());
+  encoder(note.time, note.node, note.fact.index());
   std::visit(encoder, note.fact);
 }
 
@@ -146,7 +146,7 @@ Note decode_note(Reader& in) {
   constexpr size_t kKinds = std::variant_size_v<Fact>;
   Note note;
   Decoder decoder{in};
-  decoder(note.time, note.seat);
+  decoder(note.time, note.node);
   decoder.get_kind(note.fact, in.varint_up_to(kKinds - 1), std::make_index_sequence<kKinds>{});
   return note;
 }

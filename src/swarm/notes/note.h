@@ -4,13 +4,13 @@
 
 #include "check/call_observer.h"
 
-// One fact about one seat, as the machine that plays the seat saw it. Notes are all that machines
+// One fact about one node, as the machine that plays the node saw it. Notes are all that machines
 // tell each other besides their peers' datagrams.
 namespace lanternhall::swarm {
 
-using check::Seat;
+using check::NodeId;
 
-struct Seated {
+struct Added {
   check::MemberTruth member;
   MemberId id = kNobody;
 };
@@ -48,30 +48,30 @@ struct RendezvousUp {
   uint8_t sound = 0;
 };
 struct GotControl {
-  check::Seat from = check::kNoSeat;
+  check::NodeId from = check::kNoNode;
 };
 // A datagram came through NATs that only a hunt for ports can open.
 struct Reached {
-  check::Seat from = check::kNoSeat;
+  check::NodeId from = check::kNoNode;
 };
 struct Tick {
   uint64_t bytes_sent = 0;  // since the last one
 };
-// What a machine concludes from the silence of the seat's own machine.
+// What a machine concludes from the silence of the node's own machine.
 struct Unheard {
   bool unheard = false;
 };
 struct Lost {};
 
 using Fact =
-    std::variant<Seated, Started, Leaving, Stopped, Paused, check::Access, Struck, Request, Step,
+    std::variant<Added, Started, Leaving, Stopped, Paused, check::Access, Struck, Request, Step,
                  StateChanged, HostChanged, HistoryBegan, Applied, Acked, Refused, JoinRefused,
                  InviteReplaced, TookFloor, RendezvousUp, Tick, Unheard, Lost, check::LinkEnd,
                  Reached, MeetingState, ModeratorsChanged, Forgotten, ChatDeleted, UnsavedLine>;
 
 struct Note {
   Time time;
-  Seat seat = 0;
+  NodeId node = 0;
   Fact fact;
 };
 

@@ -10,7 +10,7 @@
 #include <utility>
 
 #include "runtime/os/files.h"
-#include "swarm/notes/witness.h"
+#include "swarm/notes/judge.h"
 
 namespace lanternhall::swarm {
 namespace {
@@ -125,7 +125,7 @@ check::Results audit(const check::CallTruth& truth, std::span<const Note> notes,
   NoteReader reader(truth, all);
   for (Note note : notes) {
     // The checker then asks no more than notes can show, as of a peer on another machine.
-    if (auto* seated = std::get_if<Seated>(&note.fact)) seated->member.local = false;
+    if (auto* added = std::get_if<Added>(&note.fact)) added->member.local = false;
     reader.read(note);
   }
   reader.observer.finish(end, true);

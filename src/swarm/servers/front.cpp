@@ -58,7 +58,7 @@ void Front::on_trunk(const Address& from, ByteView packet) {
   const Time now = machine_.clock.now();
   unbundle(*bundle, [&](const Envelope& envelope, ByteView datagram) {
     // A probe asks only whether this machine is there. A server that is slow excuses nothing.
-    if (envelope.sender == scenario::kNoSeat)
+    if (envelope.sender == scenario::kNoNode)
       return trunk->second.add(reply_to(envelope, datagram), datagram);
     const std::optional<Address> alias = aliases_.alias_of(envelope);
     if (!alias) return;

@@ -3,9 +3,16 @@
 from math import inf
 
 from tests.outside.history import History
+from tests.outside.record import Json
 from tests.outside.tally import Tally
 
 TELLS_NOTHING = ("ready", "state", "warning", "error", "link", "stats", "send", "keyframe_wanted")
+
+
+def tells_of_the_call(event: Json) -> bool:
+    if event["event"] == "sends_statistics":  # The server's own notice, which has no fields.
+        return event.keys() != {"event", "t"}
+    return event["event"] not in TELLS_NOTHING or bool(event.get("people") or event.get("chat"))
 
 
 def door_holds(history: History, tally: Tally) -> None:
@@ -15,8 +22,7 @@ def door_holds(history: History, tally: Tally) -> None:
                         if each.line["target"] == visit["name"] and each.fate != "refused"),
                        default=inf)
         for run in history.lives(visit["name"]):
-            told = [each for each in run.events if each["t"] < admitted and (
-                each["event"] not in TELLS_NOTHING or each.get("people") or each.get("chat"))]
+            told = [each for each in run.events if each["t"] < admitted and tells_of_the_call(each)]
             heard = sum(t < admitted for t, _, _ in run.heard)
             tally.expect(not told and not heard, run.start,
                          f"{run} was outside, and got {heard} packets and {told[:3]}")

@@ -4,7 +4,7 @@ from collections import Counter
 from itertools import pairwise
 from math import inf
 
-from tests.outside.history import History, Request, Run
+from tests.outside.history import History, Run
 from tests.outside.plan import EXPIRY_S
 from tests.outside.record import Json
 from tests.outside.spans import Span
@@ -13,8 +13,6 @@ from tests.outside.tally import Tally
 ORDERED = ("chat", "mute", "unmute", "kick")
 OWNER = "(owner)"  # The name under which a backend's orders are logged.
 RETURN_S = 5.0  # From the end of a fault until the call has heard the member again.
-NUMBERED_BYTES = 1000
-LINE_BYTES = 32  # What a line of chat may take besides its text.
 BURST_S = 1.0  # To print and record the events that were held.
 
 
@@ -44,18 +42,24 @@ def _rejoined_by(history: History, run: Run) -> int:
     return min([*joins, known + 1])
 
 
+def _steps(run: Run, joined: int) -> list[tuple[int, int, float]]:
+    """First index, last index and time. Only what came before its join may be `forgotten`."""
+    return [(each.get("first", each.get("index")), each.get("last", each.get("index")), each["t"])
+            for each in run.events if each["event"] == "applied"
+            or (each["event"] == "forgotten" and each["last"] < joined)]
+
+
 def no_gaps(history: History, tally: Tally) -> None:
     """Indexes rise by 1, from a newcomer's join or from where its state folder had got to."""
     for run in history.runs:
         applied = run.printed("applied")
-        for before, event in pairwise(applied):
-            tally.expect(event["index"] == before["index"] + 1, event["t"],
-                         f"{run} went from index {before['index']} to {event['index']}")
+        joins = [event["index"] for event in history.logged("join") if event["from"] == run.name]
+        for (_, before, _), (first, _, t) in pairwise(_steps(run, min(joins, default=0))):
+            tally.expect(first == before + 1, t, f"{run} went from index {before} to {first}")
         if not applied:
             continue
         earlier = [event["index"] + 1 for life in history.lives(run.name)
                    if life.number < run.number for event in life.printed("applied")]
-        joins = [event["index"] for event in history.logged("join") if event["from"] == run.name]
         due = max(earlier + joins[:1], default=0)
         if run.state == "empty":
             due = _rejoined_by(history, run)
@@ -106,13 +110,8 @@ def one_answer(history: History, tally: Tally) -> None:
                              request.sent[0], f"{run} got {request.answers} for {request.line}")
 
 
-def _waiting_bytes(chats: list[Request], t: float) -> int:
-    return sum(len(each.line["text"].encode()) + LINE_BYTES for each in chats
-               if each.sent[0] <= t <= each.answers[0]["t"])
-
-
 def senders_order(history: History, tally: Tally) -> None:
-    """A peer's requests apply in the order read, but an order may pass over 1 kB of its chat."""
+    """A peer's requests apply in the order read, but an order may pass chat that still waits."""
     for run in history.runs:
         acked = [each for each in run.asked(*ORDERED) if each.fate == "acked"]
         chats = [each for each in acked if "text" in each.line]
@@ -123,9 +122,8 @@ def senders_order(history: History, tally: Tally) -> None:
             if "text" in request.line:
                 last_chat = ack["index"]
             else:
-                if _waiting_bytes(chats, asked) > NUMBERED_BYTES:
-                    due = max([last_order, *(each.answers[0]["index"] for each in chats
-                                             if each.answers[0]["t"] < asked)])
+                due = max([last_order, *(each.answers[0]["index"] for each in chats
+                                         if each.answers[0]["t"] < asked)])
                 last_order = ack["index"]
             tally.expect(due < ack["index"], ack["t"],
                          f"{run} had {ack['request']} applied before its index {due}")
@@ -226,6 +224,15 @@ def _was_held(history: History, leave: Json, silence: Span) -> bool:
             and _asked_ahead_of(history, leave["index"]) < max(end + RETURN_S, back))
 
 
+def _ends_a_hostless_meeting(history: History, leave: Json) -> bool:
+    """A meeting that has had no host for 30 s is over, so all who were in it leave."""
+    later = (event for index, event in sorted(history.log.items()) if index > leave["index"])
+    following: Json = next((event for event in later if event["kind"] != "leave"), {})
+    return following.get("begins_meeting", False) and not any(
+        start < leave["t"] - 1 and end > leave["t"] - EXPIRY_S + RETURN_S
+        for run in history.runs for start, end in run.in_state("connected"))
+
+
 def _had_cause_to_leave(history: History, leave: Json) -> bool:
     name, t = leave["from"], leave["t"]
     lives = history.lives(name)
@@ -235,4 +242,5 @@ def _had_cause_to_leave(history: History, leave: Json) -> bool:
     silent = any(start + EXPIRY_S - 1 <= t and end > start + EXPIRY_S - RETURN_S
                  and (t < end + RETURN_S or _was_held(history, leave, (start, end)))
                  for start, end in history.faults(name) + splits)
-    return chose or silent or lives[-1].stop + EXPIRY_S - 1 <= t
+    return (chose or silent or lives[-1].stop + EXPIRY_S - 1 <= t
+            or _ends_a_hostless_meeting(history, leave))

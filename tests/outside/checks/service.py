@@ -13,8 +13,9 @@ def calls_stay_in_their_groups(history: History, tally: Tally) -> None:
     for census in history.entries["census"]:
         due = [each["call"] for each in history.entries["created"]
                if each["group"] == census["group"]]
-        tally.expect(census["calls"] == due, census["t"],
-                     f"{census['name']} stores {census['calls']}, not {due}")
+        refusal = census.get("refusal")
+        tally.expect(census["calls"] == due and not refusal, census["t"],
+                     f"{census['name']} listed {refusal or census['calls']}, not {due}")
 
 
 def finalising_waits_for_all(history: History, tally: Tally) -> None:

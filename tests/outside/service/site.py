@@ -70,12 +70,13 @@ class Service(Site):
 
     async def take_census(self) -> None:
         for server in self.servers:
-            _, listing = await self._ask(server, "records")
+            code, listing = await self._ask(server, "records")
             stored: list[Json] = [json.loads(line) for line in listing.splitlines()
                                   if line.startswith("{")]
             self._record.write("census", name=server.name, group=self._group_of(server),
                                release=server.release, page=self._page_release(server),
-                               calls=[each["record"] for each in stored])
+                               calls=[each["record"] for each in stored],
+                               refusal=f"exit {code}: {listing}" if code else None)
 
     def _command(self, node: Node, disk: Path) -> list[str]:
         if node in self.turns:

@@ -6,9 +6,9 @@ from typing import NamedTuple
 from tests.outside.trials import (door, duties, figures, histories, inputs, invites, kicks,
                                   limits, lives, meetings, moderators, order, outages, paths,
                                   senders, wire)
-from tests.outside.trials.fault import (Fault, clear_text, forgotten, hasty_sleep, lax_invite,
-                                        leaked_invite, lost_identity, option, printed, read_as,
-                                        without_field)
+from tests.outside.trials.fault import (Fault, clear_text, forgotten, hasty_sleep, hasty_stand_in,
+                                        lax_invite, leaked_invite, lost_identity, option, printed,
+                                        read_as, without_field)
 from tests.outside.trials.stage import Stage
 
 
@@ -38,7 +38,7 @@ TRIALS = {trial.play.__name__: trial for trial in (
     Trial(meetings.any_survivor, printed("was lost", "cy", 0, text="the last word"), False),
     Trial(meetings.too_few_survivors, forgotten("an event was lost", "the last word"), False),
     Trial(moderators.stand_in, read_as("di was let promote", b'"promote"', b'"unmute"')),
-    Trial(moderators.stand_in_for_the_dead, printed("too soon", "bo", 0, kind="leave"), False),
+    Trial(moderators.stand_in_for_the_dead, hasty_stand_in("too soon", "bo"), False),
     Trial(moderators.leaving_escapes_nothing, read_as("troll got in", b'"kick"', b'"mute"')),
     Trial(door.lobby_outlasts_its_host, read_as("past the door", b'"lobby"', b'"open"'), False),
     Trial(door.stranger_comes_first, read_as("past the door", b'"lobby"', b'"open"'), False),
@@ -71,7 +71,8 @@ TRIALS = {trial.play.__name__: trial for trial in (
     Trial(inputs.bad_folders, option("not stopped", "cy", "--identity", "--region=any")),
     Trial(paths.nats, printed("di prints state", "di", 0, state="connected"), False),
     Trial(paths.roaming, option("cy answers", "cy", "--uplink", "--listen=198.51.100.7:0")),
-    Trial(paths.ipv6, option("bo prints state", "rendezvous", "--listen", "--listen=0.0.0.0:7100")),
+    Trial(paths.ipv6,
+          option("ada prints state", "rendezvous", "--listen", "--listen=0.0.0.0:7100")),
     Trial(wire.secrecy_and_replay, clear_text("in the clear")),
     Trial(senders.keyframe_request,
           option("the encoder is asked", "ada", "--uplink", "--rtcp-out=127.0.0.1:9")),

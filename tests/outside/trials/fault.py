@@ -94,6 +94,17 @@ def hasty_sleep(caught_by: str) -> Fault:
                      {"event": "ready_to_sleep"} if event["event"] == "error" else event])
 
 
+def hasty_stand_in(caught_by: str, who: str) -> Fault:
+    """That process lists itself as a stand-in from the start."""
+    def promote(name: str, event: Json) -> list[Json]:
+        if name != who or event["event"] != "stats":
+            return [event]
+        return [{**event, "members": [{**each, "stand_in": True} if each["name"] == who else each
+                                      for each in event["members"]]}]
+
+    return Fault(caught_by, event=promote)
+
+
 def clear_text(caught_by: str) -> Fault:
     """Each request also goes to the first seat unencrypted."""
     def tell(text: bytes) -> bytes:

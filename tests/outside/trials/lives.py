@@ -81,10 +81,15 @@ def switched_off(stage: Stage) -> None:
 
 
 def silent_member(stage: Stage) -> None:
-    """A frozen member gets a `leave`, and a new `join` once it wakes."""
+    """A frozen member gets a `leave`, and a new `join` once it wakes, with its devices off."""
     ada, bo, cy = stage.call("ada", "bo", "cy")
     cy.process.send_signal(signal.SIGSTOP)
     wait("cy is dropped", lambda: "leave" in _comings_and_goings(ada, "cy"))
     cy.process.send_signal(signal.SIGCONT)
+    cy.expect("microphone_off")
+    wait("cy is back", lambda: _comings_and_goings(cy, "cy")[-2:] == ["leave", "join"]
+         and cy.last("state")["state"] == "connected")
+    assert_unheard(cy, [ada, bo], "it was heard unasked after an absence")
+    cy.do("devices", microphone=True)
     assert_whole([ada, bo, cy])
     assert _comings_and_goings(ada, "cy") == ["join", "leave", "join"], "cy did not join again"

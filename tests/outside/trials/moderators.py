@@ -1,7 +1,11 @@
 """Who may give orders while the moderators are away, and whom an order finds."""
 
+import time
+
 from tests.outside.trials.peer import Peer, wait
 from tests.outside.trials.stage import Stage, assert_heard, assert_unheard, assert_whole
+
+AWAY_S = 10.0  # Until a guest stands in, as docs/chairing.md says.
 
 
 def _stand_ins(observer: Peer) -> list[str]:
@@ -42,13 +46,15 @@ def stand_in(stage: Stage) -> None:
 
 
 def stand_in_for_the_dead(stage: Stage) -> None:
-    """A crashed moderator gets a stand-in only once it is dropped. One who leaves lapses."""
+    """A crashed moderator gets a stand-in after 10 s, before its drop. One who leaves lapses."""
     ada, bo, cy, di, ed = stage.call("ada", "bo", "cy", "di", "ed")
+    still_there = time.monotonic()
+    ada.do("chat", text="the last word")
     ada.kill()
-    assert_whole([bo, cy, di, ed])
-    assert not _stand_ins(bo), "someone stands in too soon"
     wait("someone stands in", lambda: _stand_ins(bo))
-    assert bo.printed("applied", kind="leave"), "someone stands in too soon"
+    assert time.monotonic() - still_there >= AWAY_S, "someone stands in too soon"
+    assert not bo.printed("applied", kind="leave"), "nobody stood in until ada was dropped"
+    assert_whole([bo, cy, di, ed])
     (first,) = (each for each in (bo, cy, di, ed) if each.name in _stand_ins(bo))
     rest = [each for each in (bo, cy, di, ed) if each is not first]
     first.leave()

@@ -118,6 +118,10 @@ def end_for_all(stage: Stage) -> None:
     assert di.exit_code() == 0 and di.printed("applied", kind="end"), "di was not told"
     assert_one_log([ada, bo, cy, di])
     peers = [stage.join(name) for name in ("cy", "di", "bo")]
+    for peer in peers:
+        peer.connected()
+    assert_unheard(peers[0], peers[1:], "the next meeting switched a muted microphone on")
+    peers[0].do("devices", microphone=True)
     assert_whole(peers)
     for peer in peers:
         meeting = peer.last("meeting")

@@ -95,10 +95,18 @@ def assert_unheard(speaker: Peer, listeners: Sequence[Peer], otherwise: str = "i
 def assert_one_log(peers: Sequence[Peer]) -> None:
     log: dict[int, object] = {}
     for peer in peers:
-        applied = peer.printed("applied")
-        for index, event in enumerate(applied, applied[0]["index"]):
-            assert event["index"] == index, f"{peer.name} skipped index {index}"
-            assert log.setdefault(index, event) == event, f"{peer.name} differs at index {index}"
+        events = list(peer.events)
+        first = peer.printed("applied")[0]
+        index = first["index"]
+        for event in events[events.index(first):]:
+            if event["event"] == "forgotten" and event.get("by_reopening"):
+                assert event["first"] == index, f"{peer.name} skipped index {index}"
+                index = event["last"] + 1
+            elif event["event"] == "applied":
+                assert event["index"] == index, f"{peer.name} skipped index {index}"
+                same = log.setdefault(index, event) == event
+                assert same, f"{peer.name} differs at index {index}"
+                index += 1
 
 
 def assert_whole(peers: Sequence[Peer]) -> None:

@@ -4,14 +4,22 @@
 
 #include <cmath>
 
+#include "session/invite.h"
+
 namespace lanternhall::load {
 namespace {
 
 constexpr size_t kLineBytes = 60;
 constexpr Duration kLeavingTakes = 3s;
 constexpr Duration kConnectsFor = 5s;  // to its standby and others, after it has joined
+constexpr size_t kReadersEventsKept = 40;
 
 std::string name_of(size_t visit) { return "guest" + std::to_string(visit); }
+
+std::string content_of(const nlohmann::json& event) {
+  return fmt::format("{} {} {}", event.value("kind", ""), event.value("from", ""),
+                     event.value("text", ""));
+}
 
 }  // namespace
 
@@ -26,6 +34,12 @@ std::shared_ptr<Visitor> Crowd::send(World& world, Visitor::Plan plan, Visitor::
   auto visitor = std::make_shared<Visitor>(world, std::move(plan), std::move(on_event));
   visitor->arrive(cache);
   return visitor;
+}
+
+Call::Call(World& world, Crowd& crowd, const nlohmann::json& failure)
+    : world_(world), crowd_(crowd), link_(failure.at("link")) {
+  failure.at("founders_storage").get_to(founders_storage_);
+  failure.at("log").get_to(log_);
 }
 
 Duration Call::random_wait(Duration mean) {
@@ -60,12 +74,12 @@ void Call::on_event(Visitor& member, const nlohmann::json& event) {
   // Whoever is told to reload the page does so.
   if (event["event"] == "not_started") {
     remove(&member);
-    return is_reading_back_ ? send_reader() : add_member();
+    return add_member();
   }
   if (event["event"] == "host") host_ = event["name"];
   if (event["event"] == "applied") on_applied(member, event);
   if (member.is_connected() && founders_storage_.empty()) on_founded(member);
-  if (member.is_connected() && !is_reading_back_) make_room(member);
+  if (member.is_connected()) make_room(member);
 }
 
 void Call::make_room(Visitor& member) {
@@ -89,16 +103,9 @@ void Call::on_founded(Visitor& founder) {
 
 void Call::on_applied(const Visitor& member, const nlohmann::json& event) {
   const uint64_t index = event["index"];
-  const std::string text = event.value("text", "");
-  const std::string content =
-      fmt::format("{} {} {}", event.value("kind", ""), event.value("from", ""), text);
-  if (is_reading_back_) {
-    if (!log_.contains(index)) return;
-    log_[index] == content ? void(read_.insert(index)) : void(++conflicts_);
-    return;
-  }
+  const std::string content = content_of(event);
   if (log_.try_emplace(index, content).first->second != content) ++conflicts_;
-  const auto line = said_.find(text);
+  const auto line = said_.find(event.value("text", ""));
   if (line == said_.end() || line->second.speaker != &member) return;
   const Time now = world_.agenda.now();
   const Time said_at = line->second.said_at;
@@ -161,7 +168,7 @@ void Call::suffer_outage() {
 }
 
 void Call::read_back(Duration within) {
-  is_reading_back_ = true;
+  reading_since_ = world_.agenda.now();
   members_.clear();
   active_.clear();
   resting_.clear();
@@ -170,9 +177,46 @@ void Call::read_back(Duration within) {
 }
 
 void Call::send_reader() {
+  members_.clear();
+  has_said_last_line_ = false;
   members_.push_back(crowd_.send(
       world_, {.name = name_of(0), .link = link_, .is_timed = false, .stored = founders_storage_},
-      std::bind_front(&Call::on_event, this)));
+      std::bind_front(&Call::on_readers_event, this)));
+}
+
+void Call::on_readers_event(Visitor& reader, const nlohmann::json& event) {
+  if (event["event"] == "applied") {
+    if (const auto noted = log_.find(event["index"].get<uint64_t>()); noted != log_.end())
+      noted->second == content_of(event) ? void(read_.insert(noted->first)) : void(++conflicts_);
+    if (event.value("text", "") == last_line_) has_answer_ = true;
+    return;
+  }
+  if (readers_events_.size() == kReadersEventsKept) readers_events_.erase(readers_events_.begin());
+  readers_events_.push_back(event);
+  readers_events_.back()["after_ms"] = (world_.agenda.now() - reading_since_) / 1ms;
+  if (event["event"] == "not_started") return send_reader();
+  if (event.value("needs_reopening", false)) has_answer_ = true;
+  if (reader.is_connected() && !std::exchange(has_said_last_line_, true))
+    reader.ask({{"do", "chat"}, {"text", last_line_}});
+}
+
+nlohmann::json Call::failure() const {
+  if (missing() + conflicts_ == 0) return nullptr;
+  std::vector<uint64_t> indexes;
+  for (const auto& [index, content] : log_) {
+    if (!read_.contains(index)) indexes.push_back(index);
+  }
+  const Result<Invite> invite = read_invite(link_);
+  return {{"call", invite ? call_id_of(*invite) : ""},
+          {"outcome", missing() == 0 ? "differs"
+                      : has_answer_  ? "lost"
+                                     : "unread"},
+          {"indexes", indexes},
+          {"readers_state", members_.empty() ? "absent" : members_.front()->state()},
+          {"readers_events", readers_events_},
+          {"link", link_},
+          {"founders_storage", founders_storage_},
+          {"log", log_}};
 }
 
 }  // namespace lanternhall::load

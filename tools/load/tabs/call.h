@@ -22,6 +22,10 @@ struct Crowd {
 // Every event that any member applies has been acknowledged, so it is noted with its index. To read
 // them back, all tabs vanish, and the founder returns with its storage as it was when the call had
 // just begun. It can then get the events only from the servers, and must apply the same ones.
+//
+// The reader also says a line of its own. Events are applied in order, so once that line has been
+// applied, whatever is still missing is lost. So it is if the servers say that the call must be
+// reopened. Until one of those answers comes, it is only unread.
 class Call : public Mortal<Call> {
  public:
   struct Habits {
@@ -37,6 +41,9 @@ class Call : public Mortal<Call> {
   Call(World& world, Crowd& crowd, const Habits& habits)
       : world_(world), crowd_(crowd), habits_(habits) {}
 
+  // A call that is only to be read back, from what failure() gave in an earlier run.
+  Call(World& world, Crowd& crowd, const nlohmann::json& failure);
+
   void begin();
   // The host and a third of the others vanish. It has recovered once each survivor has had a line
   // acknowledged.
@@ -51,10 +58,12 @@ class Call : public Mortal<Call> {
   size_t acknowledged() const { return log_.size(); }
   // Lines that were said, and that nobody has applied.
   size_t unanswered() const { return said_.size(); }
-  // Events that have not been read back.
-  size_t missing() const { return log_.size() - read_.size(); }
+  size_t lost() const { return has_answer_ ? missing() : 0; }
+  size_t unread() const { return missing() - lost(); }
   // Events that differed from another under the same index.
   size_t conflicts() const { return conflicts_; }
+  // Names the call and its missing events, and says how its reader fared. Null if all is well.
+  nlohmann::json failure() const;
 
  private:
   struct Line {
@@ -62,11 +71,13 @@ class Call : public Mortal<Call> {
     const Visitor* speaker = nullptr;
   };
 
+  size_t missing() const { return log_.size() - read_.size(); }
   Duration random_wait(Duration mean);
   void add_member();
   void remove(const Visitor* member);
   void on_event(Visitor& member, const nlohmann::json& event);
   void send_reader();
+  void on_readers_event(Visitor& reader, const nlohmann::json& event);
   void make_room(Visitor& member);
   void on_founded(Visitor& founder);
   void on_applied(const Visitor& member, const nlohmann::json& event);
@@ -93,7 +104,11 @@ class Call : public Mortal<Call> {
   Time outage_at_ = kNever;  // until it has recovered
   std::set<const Visitor*> unrecovered_;
   bool is_quiet_ = false;
-  bool is_reading_back_ = false;
+  std::string last_line_ = "read back " + std::to_string(world_.random.next());
+  bool has_said_last_line_ = false;
+  bool has_answer_ = false;
+  Time reading_since_ = kNever;
+  std::vector<nlohmann::json> readers_events_;  // the latest, but for those that it applied
 };
 
 }  // namespace lanternhall::load

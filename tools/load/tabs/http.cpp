@@ -164,6 +164,7 @@ class WebSocket final : public Connection {
     ask([this] {
       if (response_->get().result_int() >= 500) return fail();
       socket_->next_layer().close();
+      events_.on_head_answered();
       start(false);
     });
   }

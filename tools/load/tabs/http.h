@@ -23,12 +23,13 @@ struct Route {
 };
 
 struct SocketEvents {
+  std::function<void()> on_head_answered;
   std::function<void()> on_open;
   std::function<void(ByteView)> on_message;
   std::function<void()> on_closed;
 };
 
-// With `asks_first`, a HEAD request goes before it, as the page's does after a failure.
+// With `asks_first`, a HEAD request goes before it, as the page's does after several failures.
 std::unique_ptr<Transfer> open_web_socket(World& world, const Route& route, bool asks_first,
                                           SocketEvents events);
 

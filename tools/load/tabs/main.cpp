@@ -5,13 +5,15 @@
 // larger load is more processes, on as many machines as it takes.
 //
 // It prints a JSON line each second. After --seconds it reads every call's log back from the
-// servers, prints a last line with the verdict, and exits with 1 if any event was lost or differed.
+// servers, and prints a line for each call that failed, and a last line with the verdict. It exits
+// with 1 if any event was lost, was still unread, or differed.
 
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <cmath>
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "call.h"
@@ -48,6 +50,7 @@ struct Options {
   std::string first_home;
   uint32_t homes = 1;
   int patience_s = 120;
+  std::string read_again;
   uint64_t seed = 0;
 };
 
@@ -70,6 +73,11 @@ class Load {
         waiting_.push_back(crowd_.send(world_, {}, [](Visitor&, const nlohmann::json&) {}));
       });
     }
+    std::ifstream earlier(options.read_again);
+    for (std::string text; std::getline(earlier, text);) {
+      if (const auto line = nlohmann::json::parse(text); line.contains("outcome"))
+        calls_.push_back(std::make_shared<Call>(world_, crowd_, line));
+    }
     if (options.outage_at_s > 0)
       world_.agenda.after(options.outage_at_s * 1s, [this] { for_each(&Call::suffer_outage); });
   }
@@ -82,12 +90,20 @@ class Load {
     waiting_.clear();
     // A crowd that came all at once would only be turned away.
     for (const auto& call : calls_) call->read_back(options_.arrive_s * 100ms);
-    run_until("reading", options_.patience_s * 1s, [this] { return sum(&Call::missing) == 0; });
+    run_until("reading", options_.patience_s * 1s, [this] { return sum(&Call::unread) == 0; });
+    bool has_failed = false;
+    for (const auto& call : calls_) {
+      if (const nlohmann::json failure = call->failure(); !failure.is_null()) {
+        print(failure);
+        has_failed = true;
+      }
+    }
     print({{"acknowledged", sum(&Call::acknowledged)},
-           {"lost", sum(&Call::missing)},
+           {"lost", sum(&Call::lost)},
+           {"unread", sum(&Call::unread)},
            {"conflicts", sum(&Call::conflicts)},
            {"unanswered", unanswered}});
-    return sum(&Call::missing) + sum(&Call::conflicts) == 0 ? 0 : 1;
+    return has_failed ? 1 : 0;
   }
 
  private:
@@ -190,6 +206,9 @@ int run(int count, char** words) {
       ->check(CLI::PositiveNumber)
       ->needs(home);
   app.add_option("--patience-s", options.patience_s, "For reading the logs back");
+  app.add_option("--read-again", options.read_again,
+                 "An earlier run's output, whose failed calls are to be read back once more")
+      ->check(CLI::ExistingFile);
   app.add_option("--seed", options.seed, "Of the calls' sizes and habits. With 0 it is random");
   CLI11_PARSE(app, count, words);
   return Load(options).run();

@@ -8,6 +8,7 @@ using browser::Tab;
 constexpr Duration kPreviewTakes = 2s;
 constexpr Duration kStorageTakes = 5ms;
 constexpr Duration kReloadAfter = 5s;
+constexpr int kMostUnanswered = 4;
 
 }  // namespace
 
@@ -72,7 +73,7 @@ void Visitor::ask(const nlohmann::json& request) {
 
 void Visitor::open(size_t server, std::string_view url) {
   const auto on_open = [this, server] {
-    last_attempt_failed_.at(server) = false;
+    unanswered_.at(server) = 0;
     give([&](Tab& tab, Time /*now*/) { tab.on_socket_open(server); });
   };
   const auto on_message = [this, server](ByteView bytes) {
@@ -81,9 +82,10 @@ void Visitor::open(size_t server, std::string_view url) {
   const auto on_closed = [this, server] {
     give([&](Tab& tab, Time now) { tab.on_socket_closed(now, server); });
   };
-  const bool asks_first = std::exchange(last_attempt_failed_.at(server), true);
-  sockets_.at(server) =
-      open_web_socket(world_, route_to(url), asks_first, {on_open, on_message, on_closed});
+  const auto on_head_answered = [this, server] { unanswered_.at(server) = 1; };
+  const bool asks_first = unanswered_.at(server)++ >= kMostUnanswered;
+  sockets_.at(server) = open_web_socket(world_, route_to(url), asks_first,
+                                        {on_head_answered, on_open, on_message, on_closed});
 }
 
 void Visitor::store(ByteView entry, bool replaces_all) {
@@ -119,8 +121,8 @@ void Visitor::post(std::string_view message) {
 // The tab is in the middle of an input, so the event waits until that has ended.
 void Visitor::report(std::string_view line) {
   after(world_.agenda, 0s, [this, event = nlohmann::json::parse(line)] {
-    if (event["event"] == "state") is_connected_ = event["state"] == "connected";
-    if (is_connected_ && pressed_join_at_ != kNever && plan_.is_timed)
+    if (event["event"] == "state") state_ = event["state"];
+    if (is_connected() && pressed_join_at_ != kNever && plan_.is_timed)
       world_.tally.add_time("join", world_.agenda.now() - std::exchange(pressed_join_at_, kNever));
     on_event_(*this, event);
   });

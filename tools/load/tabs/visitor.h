@@ -30,7 +30,8 @@ class Visitor final : public Mortal<Visitor>,
 
   const std::string& name() const { return plan_.name; }
   const std::string& link() const { return plan_.link; }
-  bool is_connected() const { return is_connected_; }
+  const std::string& state() const { return state_; }
+  bool is_connected() const { return state_ == "connected"; }
   const std::vector<Bytes>& stored() const { return plan_.stored; }
   void ask(const nlohmann::json& request);
 
@@ -57,12 +58,12 @@ class Visitor final : public Mortal<Visitor>,
   OnEvent on_event_;
   std::unique_ptr<Transfer> page_load_;
   std::array<std::unique_ptr<Transfer>, gateway::kMostServers> sockets_;
-  std::array<bool, gateway::kMostServers> last_attempt_failed_{};
+  std::array<int, gateway::kMostServers> unanswered_{};  // as in the page's worker.js
   std::shared_ptr<PeerConnections> connections_;
   std::optional<browser::Tab> tab_;
   Time timer_ = kNever;
   Time pressed_join_at_ = kNever;  // until it is first connected
-  bool is_connected_ = false;
+  std::string state_ = "not started";
   uint64_t requests_ = 0;
 };
 

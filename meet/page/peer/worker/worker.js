@@ -15,8 +15,14 @@ const storage = new Storage(() => input("storage_lost"));
 const frames = new Frames(input);
 /** @type {WebSocket[]} */
 const sockets = [];
-/** @type {(AbortController | undefined)[]} For each server whose last WebSocket has not opened. */
+/** @type {AbortController[]} For each server's last attempt at a WebSocket. */
 const attempts = [];
+/** @type {number[]} The WebSockets that have been made for each server since it last answered. */
+const unanswered = [];
+// Browsers put off a WebSocket for longer with each one that has failed, and Firefox for up to a minute.
+// A request is not counted, so after this many the page asks with one first. That costs a busy server a
+// second TLS handshake, so only Firefox, whose wait grows soonest, does it after the first failure.
+const MOST_UNANSWERED = navigator.userAgent.includes("Firefox") ? 1 : 4;
 /** @type {MessagePort | undefined} */
 let media;
 let firstServer = ""; // its origin
@@ -32,19 +38,19 @@ const tell = (message) => postMessage(message);
  */
 async function openSocket(server, url) {
   const address = `${url || firstServer}/ws`;
-  const hasFailed = Boolean(attempts[server]);
   const { signal } = (attempts[server] = new AbortController());
-  // Firefox puts off a WebSocket for longer with each one that has failed, up to a minute.
-  if (hasFailed) {
+  if (unanswered[server] >= MOST_UNANSWERED) {
     const answer = await fetch(address, { method: "HEAD", cache: "no-store", signal }).catch(() => undefined);
     if (signal.aborted) return;
     if (!answer || answer.status >= 500) return void input("socket_closed", server);
+    unanswered[server] = 0;
   }
+  unanswered[server] = (unanswered[server] ?? 0) + 1;
   const socket = new WebSocket(address.replace("http", "ws"));
   sockets[server] = socket;
   socket.binaryType = "arraybuffer";
   socket.onopen = () => {
-    attempts[server] = undefined;
+    unanswered[server] = 0;
     input("socket_open", server);
   };
   socket.onmessage = ({ data }) => input("socket_message", server, new Uint8Array(data));

@@ -157,9 +157,21 @@ Time Appender::confirmed_at() const {
       [](const Connection& server) { return server.following.confirmed_at; });
 }
 
+bool Appender::is_late(const Connection& server) const {
+  const Retry& retry = server.following.retry;
+  return server.awaits_answer() && (retry.tries > 1 || retry.due <= context_.now);
+}
+
+// To excuse one server puts off the question to the third, so that one's lateness then counts as
+// silence would. Servers that are behind are often late.
 bool Appender::is_backed() const {
-  const auto backs = [](const Connection* server) {
-    return !server->is_silent() && server->following.state != kUnseated;
+  const auto is_excused = [this](const Connection* server) {
+    return server->was_excused() && !server->is_silent() && !context_.servers_are_behind();
+  };
+  const bool has_excused = std::ranges::any_of(quorum_.members(), is_excused);
+  const auto backs = [&](const Connection* server) {
+    return !server->is_silent() && server->following.state != kDeposed && !is_excused(server) &&
+           !(has_excused && is_late(*server));
   };
   for (const Connection* a : quorum_.members()) {
     for (const Connection* b : quorum_.members()) {
@@ -173,10 +185,10 @@ bool Appender::is_backed() const {
 }
 
 // One server can show that a later reign has a certificate. Any other reason takes a quorum's word.
-bool Appender::is_unseated() const {
+bool Appender::is_deposed() const {
   size_t opinions = 0;
   for (const Connection* server : quorum_.members()) {
-    if (server->following.state != kUnseated) continue;
+    if (server->following.state != kDeposed) continue;
     if (quorum_.view().certified > reign() || ++opinions == quorum_.needed()) return true;
   }
   return false;
@@ -192,9 +204,7 @@ bool Appender::others_suffice_without(const Connection& server) const {
   const auto is_prompt = [&](const Connection* other) {
     const Following& following = other->following;
     return other != &server && following.state == kFollows && following.stored == last_index() &&
-           other->can_send() &&
-           !(other->awaits_answer() &&
-             (following.retry.tries > 1 || following.retry.due <= context_.now));
+           other->can_send() && !is_late(*other);
   };
   return stored_index_ == last_index() && static_cast<size_t>(std::ranges::count_if(
                                               quorum_.members(), is_prompt)) >= quorum_.needed();
@@ -256,7 +266,9 @@ void Appender::on_seconded(const Connection& from, Time confirmed_at) {
     const Following& following = other->following;
     if (other == &from || !other->can_send() || other->is_silent()) continue;
     if (following.state != kFollows || held_by(following) != last_index()) continue;
-    if (context_.now < context_.behind_until) other->excuse();
+    if (context_.servers_are_behind() ||
+        (!context_.has_poor_line() && others_suffice_without(*other)))
+      other->excuse();
     has_second = true;
     is_in_doubt |= other->awaits_answer();
   }
@@ -358,7 +370,7 @@ void Appender::serve(Connection& server, Alarm& alarm) {
   // A server that is ahead of the quorum may be naming a run that has ended.
   const bool is_ahead = following.stored > stored_index_ && !is_mute_;
   const bool is_idle = follows && served_from == last_index() && !server.awaits_answer();
-  const Time due = !is_idle                  ? following.retry.due
+  const Time due = !is_idle                  ? server.due(following.retry)
                    : server.owes_heartbeat() ? kLongAgo
                    : is_ahead                ? server.last_sent() + 2 * server.round_trip() + 50ms
                                              : heartbeat_due(server);
@@ -370,14 +382,16 @@ void Appender::serve(Connection& server, Alarm& alarm) {
   const bool is_fresh = (has_news || is_drained) && !server.is_silent();
   if (!is_fresh && due > context_.now) return alarm.no_later_than(due);
   const Time at_leisure = server.at_leisure();
+  const bool seems_dead = server.is_silent() && quorum_.in_touch() && !context_.has_poor_line();
   if (!is_fresh && !is_idle && follows && at_leisure > context_.now &&
-      others_suffice_without(server))
+      (seems_dead || others_suffice_without(server)))
     return alarm.no_later_than(at_leisure);
 
   // What is unanswered goes again with what is new, if they fit together.
   uint64_t after = send_items(server, held);
   // A reign's first write is sent twice, since the whole call waits for it.
-  if (!following.state && following.told_of == 0 && !opens(certificate_.purpose))
+  if (!following.state && following.told_of == 0 && !opens(certificate_.purpose) &&
+      !context_.config.has_streams)
     send_items(server, held);
   if (is_fresh) after = std::max(after, following.sent);
   for (size_t n = 1; follows && n < kWindow && after < last_index(); ++n)

@@ -31,7 +31,7 @@ class Appender {
   void confirm(Time now) { wanted_since_ = now; }
   bool is_backed() const;
   bool is_outbid() const;
-  bool is_unseated() const;
+  bool is_deposed() const;
   // A server lacks items that this host cannot give it.
   bool has_laggard() const;
 
@@ -52,6 +52,7 @@ class Appender {
   void push_snapshot_part();
   void wrap_keys(std::vector<Change>& changes) const;
   bool is_outvoted() const;
+  bool is_late(const Connection& server) const;
   bool others_suffice_without(const Connection& server) const;
   void advance_stored();
   // The index after which that server should be sent items. Returns nothing if it gets only

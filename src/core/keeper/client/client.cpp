@@ -10,9 +10,10 @@ namespace {
 
 // Short enough to keep a NAT's mapping open. It also tells a deputy when a server has restarted.
 constexpr Duration kKeepAlive = 5s;
-constexpr Duration kKeepAliveOfThree = 12s;  // of which it needs only two
-constexpr Duration kKeepAliveOfPage = 38s;   // in place of its socket's ping
-constexpr Duration kAskAgainAfter = 250ms;   // while the servers disagree
+constexpr Duration kKeepAliveOfThree = 12s;   // of which it needs only two
+constexpr Duration kKeepAliveIfBehind = 20s;  // which makes room for the hosts' repeats
+constexpr Duration kKeepAliveOfPage = 38s;    // in place of its socket's ping
+constexpr Duration kAskAgainAfter = 250ms;    // while the servers disagree
 constexpr Duration kLinger = 2s;
 constexpr Duration kBetweenStances = 2ms;  // at first
 // A ballot that has one refusal and one vote waits this long for the third server.
@@ -212,14 +213,14 @@ class Client::Parts {
       const Verdict* verdict = verdict_of(*server);
       if (!server->can_send() || (verdict && !verdict->vote)) continue;
       // A vote is asked for again in case it names a run that has ended.
-      if (server->ballot.due <= context.now) {
+      if (server->due(server->ballot) <= context.now) {
         server->send(Ballot{candidacy_.purpose, candidacy_.reign, candidacy_.hears,
                             context.config.permit, candidacy_.is_meeting, patience, has_a_vote,
                             candidacy_.follows, candidacy_.authority});
         can_wait ? server->back_off_at_once(server->ballot)
                  : server->back_off(server->ballot, true);
       }
-      alarm.no_later_than(server->ballot.due);
+      alarm.no_later_than(server->due(server->ballot));
     }
   }
 
@@ -279,14 +280,14 @@ class Client::Parts {
 
   void review_office() {
     const View& view = quorum.view();
-    if (appender && appender->is_unseated()) {
+    if (appender && appender->is_deposed()) {
       appender.reset();
-      if (office == Office::kHosting) leave_office(Office::kUnseated);
+      if (office == Office::kHosting) leave_office(Office::kDeposed);
     }
     if (office == Office::kStanding && !certificate) count_votes();
     if (office == Office::kStanding && !certificate) count_refusals();
     if (is_candidate() && certificate && view.certified > certificate->reign) {
-      leave_office(Office::kUnseated);
+      leave_office(Office::kDeposed);
     }
     if (office == Office::kStanding && certificate) await_base();
     const bool is_denied =
@@ -309,7 +310,9 @@ class Client::Parts {
 
   void keep_alive() {
     const bool is_unknown = quorum.view().status == AccessStatus::kUnknown;
-    const Duration of_three = context.config.is_page ? kKeepAliveOfPage : kKeepAliveOfThree;
+    const Duration of_three = context.config.is_page         ? kKeepAliveOfPage
+                              : context.servers_are_behind() ? kKeepAliveIfBehind
+                                                             : kKeepAliveOfThree;
     const Duration rest = quorum.needed() > 1 ? of_three : kKeepAlive;
     const bool is_wanted = is_unknown || wants_view || reader;
     const auto answered =
@@ -322,8 +325,10 @@ class Client::Parts {
       if (!server.report()) continue;
       const bool is_asking = server.ping.tries > 0;
       fresh += is_asking ? 0 : 1;
-      Time due = is_asking    ? server.ping.due
+      // A host's heartbeats keep it connected, and an early keepalive would put the next one off.
+      Time due = is_asking    ? server.due(server.ping)
                  : is_unknown ? server.last_sent() + kAskAgainAfter
+                 : appender   ? server.last_sent() + rest
                               : server.keepalive_due(rest);
       if (is_asking && !is_wanted && answered >= quorum.needed())
         due = std::max(due, server.at_leisure());
@@ -371,7 +376,7 @@ void Client::refresh() { parts_->refresh(); }
 
 void Client::on_reconnected(const Address& server) {
   for (Connection& connection : parts_->quorum.all()) {
-    if (connection.address() == server) connection.ping = {kLongAgo, 1};
+    if (connection.address() == server) connection.on_reconnected();
   }
 }
 

@@ -28,6 +28,8 @@ struct ClientConfig {
   uint64_t permit = 0;           // see permit_for()
   // A page's sockets keep its paths open and tell it of restarts, so it needs few keepalives.
   bool is_page = false;
+  // Datagrams reach the servers by streams, which lose none until they break. See on_reconnected().
+  bool has_streams = false;
 };
 
 struct Entry {
@@ -106,6 +108,7 @@ struct View {
   bool is_closed = false;                     // see Report
   Withheld withheld;                          // the entries whose text this member is not given
   Release finalised;                          // see Commons
+  std::optional<LastHost> last_host;          // if the servers have lost the call
 };
 
 enum class Office : uint8_t {
@@ -114,7 +117,7 @@ enum class Office : uint8_t {
   kRefused,   // see refusal()
   kElected,   // it has a certificate, and the listener has all entries up to base()
   kHosting,
-  kUnseated,  // a later reign has a certificate, or status() is no longer kAdmitted
+  kDeposed,  // a later reign has a certificate, or status() is no longer kAdmitted
 };
 
 // A member's client for the keeper. It hides the connections, retransmission, sealing, certificates

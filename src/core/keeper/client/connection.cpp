@@ -55,6 +55,19 @@ void Connection::close() {
   handshake_ = {};
 }
 
+void Connection::on_reconnected() {
+  has_reconnected_ = true;
+  ping = {kLongAgo, 1};
+}
+
+Time Connection::due(const Retry& retry) const {
+  const bool is_under_way = awaits_answer() || (session_ && answered_ < serial_);
+  if (!context_.config.has_streams || retry.tries == 0 || !is_under_way || has_reconnected_)
+    return retry.due;
+  const Duration waited = last_sent_ - std::min(unanswered_since_, last_sent_);
+  return std::max(retry.due, last_sent_ + std::clamp(waited, kLongestWait / 2, kLongestWait));
+}
+
 Duration Connection::wait_after(int tries) {
   const Duration wait = round_trip_ + std::max(round_trip_ / 4, kLeastWait);
   if (tries < kTriesBeforeBackingOff) return wait;
@@ -74,8 +87,11 @@ void Connection::back_off_at_once(Retry& retry) {
 
 void Connection::await_answer(Retry& retry) {
   const int tries = retry.tries++;
-  Duration wait = tries == 0 ? round_trip_ + kHeartbeatMayLag : wait_after(tries);
-  if (context_.now < context_.behind_until)
+  const Duration first = round_trip_ + kHeartbeatMayLag;
+  Duration wait = tries == 0 ? first : wait_after(tries);
+  if (tries > 0 && !context_.has_poor_line())
+    wait = std::max(wait, context_.random.jittered(first));
+  if (context_.servers_are_behind())
     wait = std::max(wait, context_.random.jittered(kSilentAfter / 2));
   retry.due = context_.now + wait;
 }
@@ -87,6 +103,7 @@ Time Connection::keepalive_due(Duration rest) const {
 
 void Connection::transmit(ByteView datagram) {
   last_sent_ = context_.now;
+  has_reconnected_ = false;
   unanswered_since_ = std::min(unanswered_since_, context_.now);
   context_.listener.send(address_, datagram);
 }
@@ -94,7 +111,7 @@ void Connection::transmit(ByteView datagram) {
 void Connection::poll(bool can_wait, Alarm& alarm) {
   const Time now = context_.now;
   // A server that is overloaded gets more time, since it would put off a new handshake anyway.
-  const Duration patience = unanswered_since_ < behind_until_ ? kBehindFor : kGiveUpAfter;
+  const Duration patience = unanswered_since_ < context_.behind_until ? kBehindFor : kGiveUpAfter;
   if (session_ && silence() > patience + (can_wait && report_ ? context_.leisure : 0s)) close();
   if (report_) return;
   if (!secret_) {
@@ -105,15 +122,15 @@ void Connection::poll(bool can_wait, Alarm& alarm) {
   // The members of every call are retrying a server that has died, so they spread their tries out
   // and do not overwhelm it as it comes back.
   if (can_wait && !session_ && (is_silent() || (handshake_.tries > 0 && welcome_))) {
-    const Time due = last_sent_ + context_.leisure * (128 + exchange_[1]) / 256;
-    if (now < due) return alarm.no_later_than(due);
+    const Time turn = last_sent_ + context_.leisure * (128 + exchange_[1]) / 256;
+    if (now < turn) return alarm.no_later_than(turn);
   }
-  if (handshake_.due <= now) {
+  if (due(handshake_) <= now) {
     transmit(session_ ? session_->enter
                       : encode(Header{Type::kHello, id()}, Hello{exchange_, can_wait}));
     back_off(handshake_, false);
   }
-  alarm.no_later_than(handshake_.due);
+  alarm.no_later_than(due(handshake_));
 }
 
 Credentials Connection::credentials(const PublicKey& server_exchange) const {
@@ -174,8 +191,8 @@ void Connection::on_report(const Report& report) {
   reported_at_ = std::max({reported_at_, began_, sent});
   server_started_ = (sent == kLongAgo ? context_.now : sent) - report.uptime;
   if (sent == kLongAgo) return;
-  if (report.is_behind) behind_until_ = context_.behind_until = context_.now + kBehindFor;
-  if (report.serial > answered_ + 1) lossy_until_ = context_.now + kLossyFor;
+  if (report.is_behind) context_.behind_until = context_.now + kBehindFor;
+  if (report.serial > answered_ + 1) context_.lossy_until = lossy_until_ = context_.now + kLossyFor;
   answered_ = std::max(answered_, report.serial);
   const Duration took = context_.now - sent;
   if (took > kBehindFor) return;  // the answer has lain in the socket through a sleep

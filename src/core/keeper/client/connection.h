@@ -59,10 +59,13 @@ class Connection {
   Time last_sent() const { return last_sent_; }
   bool awaits_answer() const { return unanswered_since_ != kNever; }
 
-  // Stops waiting for the answer to a heartbeat, because the servers are dropping requests and
-  // another server's answer is enough. This is never done twice in a row.
+  // Stops waiting for the answer to a heartbeat, because another server's answer is enough. This is
+  // never done twice in a row.
   void excuse();
+  bool was_excused() const { return was_excused_; }
   void close();
+  // Its stream had broken, so requests may have been lost, and the server may have restarted.
+  void on_reconnected();
   // Does the handshake if it is needed. `can_wait` says that the other servers answer: see Hello.
   void poll(bool can_wait, Alarm& alarm);
   std::optional<Reply> on_datagram(const Header& header, ByteView datagram);
@@ -77,6 +80,9 @@ class Connection {
   // Sets when to repeat a heartbeat or a keepalive. Those are most of a server's load, and quick
   // repeats would multiply it just when the server began to drop or delay some.
   void await_answer(Retry& retry);
+  // When that request is to be sent. A stream loses nothing, so an answer that is late there means
+  // that the server is slow, and early repeats would only keep it so.
+  Time due(const Retry& retry) const;
   // When a request that no quorum is waiting for may be repeated. When a server dies, every client
   // has such a request, and they would crowd out the clients' own writes. So a dead server is asked
   // no more often than one that answers.
@@ -107,7 +113,7 @@ class Connection {
   void on_welcome(const Welcome& welcome);
   Credentials credentials(const PublicKey& server_exchange) const;
   Duration wait_after(int tries);
-  bool is_lossy() const { return context_.now < lossy_until_ && context_.now >= behind_until_; }
+  bool is_lossy() const { return context_.now < lossy_until_ && !context_.servers_are_behind(); }
   void on_report(const Report& report);
   void transmit(ByteView datagram);
 
@@ -127,7 +133,7 @@ class Connection {
   Time last_sent_ = kLongAgo;
   Time unanswered_since_ = kNever;
   Time lossy_until_ = kLongAgo;
-  Time behind_until_ = kLongAgo;  // until then, losses are blamed on the server and not on the path
+  bool has_reconnected_ = false;  // since it last sent
   Duration round_trip_ = 100ms;
   Duration held_{};
   bool has_timed_ = false;

@@ -128,12 +128,28 @@ Duration Quorum::longest_possible_silence() const {
   return longest;
 }
 
+// Whoever has had anything confirmed was noted by a quorum, so it is enough that a quorum has kept
+// watch.
+std::optional<LastHost> Quorum::last_host() const {
+  std::vector<LastHost> told;
+  for (const Connection* member : members_) {
+    if (member->report() && member->report()->last_host)
+      told.push_back(*member->report()->last_host);
+  }
+  if (told.empty()) return std::nullopt;
+  LastHost last = std::ranges::max(told, {}, &LastHost::term);
+  std::ranges::sort(told, std::greater{}, &LastHost::watched_for);
+  last.watched_for = told.size() < needed() ? Duration{} : told[needed() - 1].watched_for;
+  return last;
+}
+
 void Quorum::review_log() {
   const Report* newest = nullptr;
   view_.newest = view_.certified = {};
   view_.host = {};
   view_.host_silence = 24h;
   view_.uptime = {};
+  view_.last_host = last_host();
   size_t dormant = 0;
   for (const Connection* member : members_) {
     if (!member->report()) continue;

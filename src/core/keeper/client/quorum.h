@@ -62,6 +62,7 @@ class Quorum {
   size_t count_servers() const;
   AccessStatus status() const;
   bool is_full() const;
+  std::optional<LastHost> last_host() const;
   void review_log();
   bool awaits_a_server() const;
 

@@ -12,6 +12,7 @@ ModelServer::ModelServer(ServerConfig config, Server::Output& output, Duration l
       most_sync_(most_sync),
       random_(Reader(config_.suite->derive(config_.entropy, "disk")).fixed<uint64_t>()) {
   config_.custody = 1;
+  config_.memory = std::make_shared<HostWatch::Memory>();
 }
 
 void ModelServer::start(Time now) {
@@ -34,6 +35,7 @@ void ModelServer::stop() {
 void ModelServer::lose_power() {
   stop();
   ++config_.custody;
+  *config_.memory = {};
 }
 
 void ModelServer::roll_back_to(Time time) {

@@ -19,7 +19,7 @@ class ModelServer final : private Storage {
   void set_sync_time(Duration time) { least_sync_ = most_sync_ = time; }
   // The process is killed.
   void stop();
-  // The process is killed, and the machine also forgets which writes it has seen.
+  // The process is killed, and the machine also forgets which writes and hosts it has seen.
   void lose_power();
   // Sets a stopped server's disk back to what it held at that time. kLongAgo empties it.
   void roll_back_to(Time time);

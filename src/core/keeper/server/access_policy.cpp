@@ -125,10 +125,12 @@ void AccessPolicy::report(Visitor& visitor, const Record* record, uint64_t seria
   Report report{serial, context_.runs, status_of(visitor, record)};
   report.answer = answer;
   report.finalised = context_.commons->finalised;
-  report.is_behind = context_.is_behind;
+  report.is_behind = context_.is_behind || context_.losses.is_link_full(context_.now);
   report.link_was_replaced = record && report.status == AccessStatus::kShutOut &&
                              record->access().key_for(visitor.shown).has_value();
   report.uptime = context_.now - context_.started;
+  if (report.status == AccessStatus::kNoRecord || report.status == AccessStatus::kForgotten)
+    report.last_host = context_.host_watch.last_host(visitor.shown.record, context_.now);
   const bool admitted = report.status >= AccessStatus::kForgotten;
   const bool hosts = record && record->promises().host.holder == visitor.holder &&
                      record->promises().host.reign == record->certified();

@@ -160,6 +160,9 @@ std::optional<Connections::Heard> Connections::on_request(const Address& from, c
   const auto opened = connection.opener.open(datagram);
   std::optional<Request> request = opened ? decode_message<Request>(opened->text) : std::nullopt;
   if (!request) return ++context_.counters.malformed, std::nullopt;
+  const bool follows_gap = connection.serial != 0 && request->serial > connection.serial + 1;
+  context_.losses.on_request(context_.now, connection.visitor.shown.record, follows_gap);
+  connection.serial = std::max(connection.serial, request->serial);
   connection.heard = context_.now;
   connection.visitor.round_trip = request->round_trip;
   connection.visitor.date = request->date * 1s;

@@ -67,6 +67,7 @@ class Connections {
     Time heard;
     bool admitted = false;
     Order::iterator place;
+    uint64_t serial = 0;  // the highest so far
   };
   struct Held {
     ConnectionId to{};

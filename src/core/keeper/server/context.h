@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "core/keeper/server/commons.h"
+#include "core/keeper/server/loss_watch.h"
 #include "core/keeper/server/notary.h"
 #include "core/keeper/server/records.h"
 #include "core/keeper/server/server.h"
@@ -33,7 +34,13 @@ struct ServerContext {
   bool is_behind = false;       // see Pace
   bool is_trusted = is_lone();  // see Trust
   bool is_resuming = false;
+  bool has_whole_disk =
+      false;  // a lone server's last run needed no more receipts, and lost nothing
+  LossWatch losses;
   const Time started = now;
+  const std::shared_ptr<HostWatch::Memory> memory =
+      config.memory ? config.memory : std::make_shared<HostWatch::Memory>();
+  HostWatch host_watch{suite, config.secret, memory->at(shard), is_lone(), now};
   Journal journal;
   Records records{suite, journal, now, seed};
   const Notary notary{suite, config.secret};

@@ -207,8 +207,10 @@ void Elections::on_stance(const Visitor& visitor, const Stance& stance) {
 std::optional<Time> Elections::hold(Contest& contest, const Bid& bid, const Record* record) {
   const Time now = context_.now;
   const Purpose purpose = bid.ballot.purpose;
+  // A candidate from outside the meeting waits even on a sound disk, so that members go first.
+  const bool may_go_on = context_.has_whole_disk && bid.ballot.is_meeting;
   const bool awaits_receipts =
-      purpose == Purpose::kReopen || (is_returning_ && purpose != Purpose::kCreate);
+      purpose == Purpose::kReopen || (is_returning_ && purpose != Purpose::kCreate && !may_go_on);
   if (bid.defers_to && now < contest.next_vote) return contest.next_vote;
   const Time receipts_by = context_.started + kReceiptsWithin;
   // The host is probed during the wait, since it gives way only to a part of the call that has been
@@ -238,8 +240,7 @@ std::optional<Time> Elections::probe(Contest& contest, const Bid& bid, const Rec
     // only have been quicker to reconnect.
     const Time back_by = context_.started + kHostReconnectsWithin;
     const bool was_hosting = record->head().hosting.goes_on;
-    return now < back_by && was_hosting && !context_.is_lone() ? std::optional(back_by)
-                                                               : std::nullopt;
+    return now < back_by && was_hosting ? std::optional(back_by) : std::nullopt;
   }
 
   const Duration trip = std::min(kLongestProbing, (*found)->round_trip);

@@ -34,7 +34,8 @@ Meta& Journal::commit_meta() {
 
 void Journal::begin_run(Duration date, uint32_t step) {
   std::vector<Cursor>& runs = commit_meta().runs;
-  const Run after = std::max({meta_.era, meta_.outlived, runs.empty() ? 0 : runs.back().run});
+  const Run after =
+      std::max({meta_.era, meta_.outlived, meta_.lost_through, runs.empty() ? 0 : runs.back().run});
   runs.push_back({std::max<Run>(date.count(), after + 1 + step), meta_.last});
   if (runs.size() <= Meta::kMostRuns) return;
   const auto kept = runs.begin() + EarlierRuns::kMost;

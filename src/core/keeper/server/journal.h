@@ -85,10 +85,11 @@ struct Meta {
     Whole& meta;
 
     static void fields(auto& self, auto& codec) {
-      codec.trailing_extensions(Calendar::stops_extension(self.meta.calendar),
-                                Calendar::dated_rows_extension(self.meta.calendar),
-                                extension<70>(self.meta.placements),
-                                extension<71>(self.meta.placed), extension<80>(self.meta.reported));
+      codec.trailing_extensions(
+          Calendar::stops_extension(self.meta.calendar),
+          Calendar::dated_rows_extension(self.meta.calendar), extension<70>(self.meta.placements),
+          extension<71>(self.meta.placed), extension<72>(self.meta.lost_through),
+          extension<80>(self.meta.reported));
     }
   };
 
@@ -100,6 +101,7 @@ struct Meta {
   // disk can only derive it from the date.
   Run era = 0;
   bool distrusted = false;  // the disk was found old or empty, and has yet to catch up
+  Run lost_through = 0;     // the latest run of which a partner has seen more than this disk has
   RowId last = 0;
   RowId checkpoint = 0;  // the stored heads reflect every row so far
   uint64_t bytes = 0;

@@ -113,13 +113,19 @@ void Partner::on_datagram(const Address& from, const Header& header, ByteView da
     known_at_ = std::max(known_at_, link_.written_after(message));
 }
 
+// Lost rows never return under their old numbers, and a partner on an old disk may name them long
+// after this server has caught up. So each loss counts only once.
+void Partner::examine_disk(const Cursor& seen) {
+  Journal& journal = context_.journal;
+  if (seen.run <= journal.meta().lost_through || journal.covers(seen)) return;
+  Meta& meta = journal.commit_meta();
+  meta.lost_through = seen.run;
+  if (!context_.config.restore && !meta.is_restored) meta.distrusted = true;
+}
+
 void Partner::on(const Follow& follow) {
   Journal& journal = context_.journal;
-  const bool is_restored = context_.config.restore || journal.meta().is_restored;
-  if (!examined_ && !journal.covers(follow.seen) && !is_restored) {
-    journal.commit_meta().distrusted = true;
-  }
-  examined_ = true;
+  if (!std::exchange(examined_, true)) examine_disk(follow.seen);
   releases_ = {follow.release, follow.finalised};
   known_custody_ = follow.your_custody;
   if (!follow.is_resuming) note_custody(follow.custody);

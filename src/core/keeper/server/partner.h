@@ -76,6 +76,7 @@ class Partner {
   void on(const Notices& notices);
   void on(const Fetch& fetch) { copier_.on(fetch, is_relayed_); }
   void on(const auto& message) { copier_.on(message); }
+  void examine_disk(const Cursor& seen);
   void take(const Notices::Notice& notice);
   void answer(const Follow& follow);
   void tell(const Cursor& asked, Run third = 0);

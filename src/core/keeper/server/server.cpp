@@ -72,6 +72,7 @@ class Server::Parts {
       meta.placements = {};
       meta.placed = 0;
     }
+    if (meta.servers != context.servers()) meta.custodies = {};
     meta.server = context.runs.server;
     meta.servers = static_cast<uint8_t>(context.servers());
     if (config.restore || (is_empty && context.is_lone())) meta.era = journal.run();
@@ -139,6 +140,7 @@ class Server::Parts {
   void poll() {
     alarm.clear();
     if (condition() > Condition::kServing) return;
+    context.host_watch.go_on(context.now);
     share_with_other_shards();
     learn_from_other_shards();
     for (Partner& partner : partners_) partner.poll(alarm);
@@ -310,6 +312,9 @@ class Server::Parts {
                      certificate.closes_backlog()};
     promises.raise_to(certificate.reign);
     record.set_promises(promises);
+    if (promises.host.founding.era == context.era())
+      context.host_watch.note(id, visitor.holder.member, certificate.reign.term,
+                              promises.host.opens, context.now);
     if (journal.meta().left_three) journal.edit_meta().went_on_alone = true;
     ++context.counters.certificates;
     return true;
@@ -340,12 +345,12 @@ class Server::Parts {
     }
     Record* record = record_of(visitor);
     if (!record || record->certified() < reign) return {reign, kUnclaimed};
-    if (record->certified() > reign) return {reign, kUnseated};
+    if (record->certified() > reign) return {reign, kDeposed};
     const Promises::Host& host = record->promises().host;
     if (host.reign != reign || host.holder != visitor.holder) return {reign, kUnclaimed};
     const bool is_banned = record->tip().reign == reign &&
                            record->access().role_of(visitor.holder.member) == Role::kBanned;
-    if (is_banned || host.founding.era != context.era()) return {reign, kUnseated};
+    if (is_banned || host.founding.era != context.era()) return {reign, kDeposed};
     const bool is_outbid = record->promises().promised > reign;
     // An outbid host cannot mark a new meeting, so its heartbeat must not make the last one seem to
     // go on.

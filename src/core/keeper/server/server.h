@@ -8,6 +8,7 @@
 #include "core/base/shards.h"
 #include "core/crypto/cipher_suite.h"
 #include "core/keeper/server/calendar.h"
+#include "core/keeper/server/host_watch.h"
 #include "core/keeper/server/storage.h"
 #include "core/keeper/wire/encoding.h"
 #include "core/keeper/wire/types.h"
@@ -58,6 +59,8 @@ struct ServerConfig {
   // This equals the last run's value only if this machine has seen every write since, and the disk
   // has them all. It is 0 if the machine cannot tell.
   uint64_t custody = 0;
+  // The same for each run until the machine reboots. Null if the machine has no such place.
+  std::shared_ptr<HostWatch::Memory> memory;
   // How long a server must be missing before the other two pledge. Until then, its return can make
   // up for the loss of another. Afterwards, another may lose power without stopping the group. See
   // journal/pledges.md.

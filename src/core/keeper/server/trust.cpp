@@ -11,6 +11,7 @@ void Trust::start() {
   const ServerConfig& config = context_.config;
   const Meta::Custodies& stored = context_.journal.meta().custodies;
   context_.is_resuming = config.custody != 0 && stored.of[config.server] == config.custody;
+  context_.has_whole_disk = context_.is_lone() && context_.is_resuming;
   for (Partner& partner : partners_) {
     if (config.restore || (context_.is_resuming && !stored.bound[partner.index()]))
       partner.pledge().annul();
@@ -94,8 +95,18 @@ void Trust::resume_beside(const Partner& partner) {
   context_.is_trusted = true;
 }
 
+// Receipts have had their time to expose this disk, so the next run on this machine needs none.
+void Trust::store_lone_custody(Alarm& alarm) {
+  Journal& journal = context_.journal;
+  if (journal.meta().custodies.of[0] == context_.config.custody) return;
+  const Time due = context_.started + kReceiptsWithin;
+  if (context_.now < due && context_.era() != journal.run()) return alarm.no_later_than(due);
+  journal.edit_meta().custodies.of[0] = context_.config.custody;
+  journal.save_soon();
+}
+
 void Trust::store_custody() {
-  if (!context_.is_trusted || context_.is_lone()) return;
+  if (!context_.is_trusted) return;
   Meta::Custodies custodies = context_.journal.meta().custodies;
   custodies.of[context_.config.server] = context_.config.custody;
   for (const Partner& partner : partners_)
@@ -199,7 +210,7 @@ void Trust::review(Alarm& alarm) {
       settled.is_restored = settled.began_alone = false;
     }
   }
-  store_custody();
+  context_.is_lone() ? store_lone_custody(alarm) : store_custody();
   for (Partner& partner : partners_) publish(partner);
 }
 

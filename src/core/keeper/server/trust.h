@@ -52,6 +52,7 @@ class Trust {
   void take_attestation(Partner& partner);
   void resume_beside(const Partner& partner);
   void store_custody();
+  void store_lone_custody(Alarm& alarm);
   void review_pledge(Partner& partner);
   void grant();
   bool takes_pledge_of(const Partner& partner);

@@ -62,7 +62,7 @@ struct Item {
     kOpened,   // the end of an opening, before which the chain is only a draft
     kClaim,    // empty; once it is stored, every later reign builds on what came before it
     kGap,      // within an opening: nobody had the entries up to its end. A snapshot follows
-    kSpent,    // stands in for a part of a snapshot that a later one has replaced
+    kSpent,    // fills the place of a part of a snapshot that a later one has replaced
   };
 
   Kind kind = Kind::kEntry;

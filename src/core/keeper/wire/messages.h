@@ -209,7 +209,7 @@ struct Progress {
     kBehind,     // it is fetching the base from the other servers, or has no room
     kFollows,
     kOutbid,
-    kUnseated,
+    kDeposed,
   };
 
   Reign reign;
@@ -221,7 +221,7 @@ struct Progress {
 
   static void fields(auto& self, auto& codec) {
     codec(self.reign, self.state, self.reached, self.seconded);
-    codec.require(self.state <= State::kUnseated);
+    codec.require(self.state <= State::kDeposed);
   }
 };
 
@@ -250,7 +250,7 @@ struct Report {
   Tip tip;
   LogEnd end;
   bool full = false;
-  bool is_behind = false;  // see Pace
+  bool is_behind = false;  // see Pace and LossWatch
   std::optional<WrappedKey> key;
   std::optional<Receipt> receipt;
   Answer answer;
@@ -269,6 +269,7 @@ struct Report {
   bool link_was_replaced = false;
   Release finalised;     // see Commons
   uint32_t held_ms = 0;  // while it waited for the disk
+  std::optional<LastHost> last_host;
 
   static void fields(auto& self, auto& codec) {
     codec(self.serial, self.runs, self.status, self.promised, self.certified, self.host,
@@ -280,8 +281,8 @@ struct Report {
     if (!std::holds_alternative<Progress>(self.answer)) codec(self.founder, self.withheld);
     if (self.status == AccessStatus::kBanned) codec(self.kicker);
     if (self.status == AccessStatus::kShutOut) codec(self.link_was_replaced);
-    codec.trailing_extensions(extension<80>(self.finalised), extension<90>(self.minutes_ahead),
-                              extension<115>(self.held_ms));
+    codec.trailing_extensions(extension<72>(self.last_host), extension<80>(self.finalised),
+                              extension<90>(self.minutes_ahead), extension<115>(self.held_ms));
   }
 };
 

@@ -29,6 +29,15 @@ inline constexpr Duration kOrdersEndAfter = 6h;
 // A lone server gives live hosts this long to show their receipts.
 inline constexpr Duration kReceiptsWithin = 4s;
 
+// What a server that has lost a call still knows of it. See HostWatch.
+struct LastHost {
+  MemberId member = kNobody;  // if the server remembers one
+  Term term = 0;
+  Duration watched_for{};  // the call has had no later host within this time
+
+  static void fields(auto& self, auto& codec) { codec(self.member, self.term, self.watched_for); }
+};
+
 // Where a call's log ends. The greater one is the more up to date.
 struct LogEnd {
   Term term = 0;

@@ -81,7 +81,7 @@ Carrier::News UdpCarrier::review(const Needs& needs) {
   return {hunt_.partners() != identity_.details().profile.partners, for_rendezvous};
 }
 
-std::string_view UdpCarrier::trouble() const {
+Reason UdpCarrier::trouble() const {
   const auto takes_turns = [](const auto& link) { return puncher_of(*link).taking_turns(); };
   if (std::ranges::none_of(directory_.links(), takes_turns)) return {};
   return "a member's router refuses this peer: it has just gone, or the router has taken the "

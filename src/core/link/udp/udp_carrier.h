@@ -23,7 +23,7 @@ class UdpCarrier : public Carrier {
   News review(const Needs& needs) override;
   void on_timer() override { hunt_.on_timer(); }
   Time deadline() const override { return hunt_.deadline(); }
-  std::string_view trouble() const override;
+  Reason trouble() const override;
 
   bool on_sighting(const Sighting& sighting) override { return addresses_.record(sighting); }
   void on_progress(Link& link, Progress progress) override;

@@ -144,7 +144,7 @@ MemberList ids_of(const Choice& choice) {
 }
 
 // Those who are present come first, and the absent keep the seats that are left.
-MemberList with_stand_ins(size_t seats, std::span<const Applicant> applicants) {
+MemberList with_substitutes(size_t seats, std::span<const Applicant> applicants) {
   std::vector<Applicant> present(applicants.begin(), applicants.end());
   std::erase_if(present, [](const Applicant& applicant) { return applicant.absent; });
   MemberList plan = ids_of(choose(seats, present));
@@ -179,8 +179,8 @@ MemberList plan_council(std::span<const Applicant> applicants, bool domains_know
   const Choice& choice = take_large ? large : small;
   if (std::ranges::none_of(choice, &Applicant::absent)) return ids_of(choice);
   // Four seats tolerate no more failures than three, so a council has three or five.
-  const MemberList five = take_large ? with_stand_ins(kLargeCouncil, applicants) : MemberList{};
-  return five.size() == kLargeCouncil ? five : with_stand_ins(kSmallCouncil, applicants);
+  const MemberList five = take_large ? with_substitutes(kLargeCouncil, applicants) : MemberList{};
+  return five.size() == kLargeCouncil ? five : with_substitutes(kSmallCouncil, applicants);
 }
 
 MemberList rank_succession(std::span<const Applicant> voters, const Domain& hosts,

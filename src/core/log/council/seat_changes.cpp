@@ -61,7 +61,7 @@ bool SeatChanges::disbands_in_outage() const {
   const Seating seats{replica_.store.council()};
   if (replication_.keeper().in_touch() || !responsive(seats)) return false;
   const bool leaving = replica_.attendance.is_leaving();
-  const auto remains = [&](const Seat& seat) {
+  const auto remains = [&](const RunId& seat) {
     const Progress* voter = replication_.find(seat.member);
     if (!voter) return seat != kKeepersSeat && !leaving;
     return voter->fitness != Fitness::kLeaving || !(leaving || must_go(seat));
@@ -94,7 +94,7 @@ void SeatChanges::cede_to_keeper() {
 
 bool SeatChanges::take_seats_from_keeper(const MemberList& plan) {
   if (replica_.attendance.fitness() != Fitness::kFit) return false;
-  Council council = with({}, replica_.seat());
+  Council council = with({}, replica_.run());
   bool vacancy = false;
   for (const MemberId id : plan) {
     const Progress* recruit = replication_.find(id);
@@ -110,7 +110,7 @@ bool SeatChanges::take_seats_from_keeper(const MemberList& plan) {
 // Whether the other member of a pair is lost. The host and the keeper could go on without it, but
 // the call would then not survive the host's death.
 bool SeatChanges::has_lost_companion() const {
-  const auto is_lost = [this](const Seat& seat) {
+  const auto is_lost = [this](const RunId& seat) {
     if (seat == kKeepersSeat || seat.member == replica_.id()) return false;
     const Progress* voter = replication_.find(seat.member);
     // A host that leaves has no time to see whether a disk has hung.
@@ -122,7 +122,7 @@ bool SeatChanges::has_lost_companion() const {
          std::ranges::any_of(replica_.store.council(), is_lost);
 }
 
-bool SeatChanges::must_go(const Seat& seat) const {
+bool SeatChanges::must_go(const RunId& seat) const {
   const Progress* voter = replication_.find(seat.member);
   return !voter || voter->run != seat || voter->unwanted_until > replica_.now();
 }
@@ -136,14 +136,14 @@ bool SeatChanges::move_one_seat(const MemberList& plan) {
   bool stuck = false;
   // A council of three with one silent member survives no further failure. A pair with the keeper
   // does.
-  const auto gives_way_to_keeper = [&](const Seat& seat) {
+  const auto gives_way_to_keeper = [&](const RunId& seat) {
     return seating.members() == 3 && replication_.keeper_seat().is_responsive() &&
            replication_.find(seat.member)->silence(replica_.now()) > kSilentUntilKeeperSits &&
            std::ranges::none_of(plan, [&](MemberId id) {
              return !seat_of(council, id) && members_.fit(*replication_.find(id));
            });
   };
-  for (const Seat& seat : council) {
+  for (const RunId& seat : council) {
     if (seat.member == replica_.id() || seat == kKeepersSeat) continue;
     if (must_go(seat) || gives_way_to_keeper(seat)) {
       if (holds_seat_for_recruit(seat, plan)) continue;
@@ -184,7 +184,7 @@ bool SeatChanges::move_one_seat(const MemberList& plan) {
 bool SeatChanges::may_displace_keeper(const Progress& recruit) const {
   const Seating& seating = replica_.store.seating();
   if (!seating.seats_keeper() || !replication_.keeper_seat().is_responsive()) return true;
-  return seating.members() > 2 || std::ranges::all_of(seating.council, [&](const Seat& seat) {
+  return seating.members() > 2 || std::ranges::all_of(seating.council, [&](const RunId& seat) {
            const Progress* voter = replication_.find(seat.member);
            return !voter || voter->answered_through >= recruit.close_since;
          });
@@ -193,7 +193,7 @@ bool SeatChanges::may_displace_keeper(const Progress& recruit) const {
 // Two members without the keeper need both their disks, and an idle disk may have hung unnoticed.
 // So if one of three voters must go but still works, it keeps its seat until another member can
 // take it. A host that is leaving has no time for that.
-bool SeatChanges::holds_seat_for_recruit(const Seat& seat, const MemberList& plan) const {
+bool SeatChanges::holds_seat_for_recruit(const RunId& seat, const MemberList& plan) const {
   const Council& council = replica_.store.council();
   const Progress* voter = replication_.find(seat.member);
   const auto is_recruit = [&](MemberId id) {
@@ -208,18 +208,18 @@ bool SeatChanges::holds_seat_for_recruit(const Seat& seat, const MemberList& pla
 
 // Whether a quorum can write, and has answered so lately that it could commit an entry now.
 bool SeatChanges::responsive(const Seating& seating) const {
-  return seating.reached([this](const Seat& seat) {
+  return seating.reached([this](const RunId& seat) {
     if (seat == kKeepersSeat) return replication_.keeper_seat().is_responsive();
     const Progress* voter = replication_.find(seat.member);
-    return seat == replica_.seat() || (voter && voter->run == seat && members_.prompt(*voter) &&
-                                       voter->fitness != Fitness::kCannotWrite);
+    return seat == replica_.run() || (voter && voter->run == seat && members_.prompt(*voter) &&
+                                      voter->fitness != Fitness::kCannotWrite);
   });
 }
 
 Position SeatChanges::stored_by(const Seating& seating) const {
-  return seating.reached([this](const Seat& seat) {
+  return seating.reached([this](const RunId& seat) {
     if (seat == kKeepersSeat) return replication_.keeper().stored();
-    if (seat == replica_.seat()) return replica_.store.durable();
+    if (seat == replica_.run()) return replica_.store.durable();
     const Progress* voter = replication_.find(seat.member);
     return voter && voter->run == seat ? voter->stored : 0;
   });
@@ -242,11 +242,11 @@ bool SeatChanges::remove(MemberId member) {
     if (responsive(with_keeper)) return change_to(with_keeper);
   }
   Council smaller;
-  for (const Seat& seat : seating.council) {
+  for (const RunId& seat : seating.council) {
     if (seat.member != member) smaller.push_back(seat);
   }
   return change_to({.council = smaller,
-                    .third = smaller.size() == 2 ? *seat_of(seating.council, member) : Seat{}});
+                    .third = smaller.size() == 2 ? *seat_of(seating.council, member) : RunId{}});
 }
 
 // Goes back to the committed council, so that a host whose change cannot commit is not stuck. That

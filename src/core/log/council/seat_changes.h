@@ -31,9 +31,9 @@ class SeatChanges {
   bool take_seats_from_keeper(const MemberList& plan);
   bool has_lost_companion() const;
   bool move_one_seat(const MemberList& plan);
-  bool must_go(const Seat& seat) const;
+  bool must_go(const RunId& seat) const;
   bool may_displace_keeper(const Progress& recruit) const;
-  bool holds_seat_for_recruit(const Seat& seat, const MemberList& plan) const;
+  bool holds_seat_for_recruit(const RunId& seat, const MemberList& plan) const;
   bool responsive(const Seating& seating) const;
   Position stored_by(const Seating& seating) const;
   bool departure_is_pending() const;

@@ -4,15 +4,6 @@
 
 namespace lanternhall::control {
 
-bool has_applied_own_join(const Replica& replica) {
-  const Account* own = replica.ledger().account(replica.id());
-  return own && own->boot == replica.seat().boot;
-}
-
-bool has_caught_up(const Replica& replica) {
-  return has_applied_own_join(replica) || replica.attendance.is_vouched_for();
-}
-
 bool is_in_outage(const Replica& replica) {
   return replica.store.is_kept() && replica.host.age() > kHostIsGoneAfter;
 }
@@ -36,11 +27,11 @@ bool Answers::answer_if_retry(RequestId id) {
   return effect != nullptr;
 }
 
-void Answers::refuse(RequestId id, std::string_view why, bool may_have_applied) {
+void Answers::refuse(RequestId id, const Reason& why, bool may_have_applied) {
   if (answer_if_retry(id)) return;
   // The request's first try may be in a part of the log that this run has not read.
-  may_have_applied |= tokens_.erase(id) > 0 && !has_applied_own_join(replica_);
-  replica_.context.driver.notify(Refused{id, std::string(why), may_have_applied});
+  may_have_applied |= tokens_.erase(id) > 0 && !replica_.caught_up();
+  replica_.context.driver.notify(refusal_of(id, why, may_have_applied));
 }
 
 bool Answers::is_under_way(const Entry& entry, const Outcome& outcome) const {
@@ -58,7 +49,7 @@ void Answers::on_applied(const Entry& entry, const Outcome& outcome) {
   if (entry.token != 0 && entry.author.member == replica_.id() &&
       outcome.verdict == Verdict::kAccepted) {
     const AppliedRequests::Effect effect{entry.token, outcome.event ? outcome.event->index : 0,
-                                         entry.author == replica_.seat()};
+                                         entry.author == replica_.run()};
     is_under_way(entry, outcome) ? effects_under_way_.push_back(effect) : applied_.note(effect);
   }
   if (entry.kind == EntryKind::kCouncil || entry.kind == EntryKind::kSetCouncil) follow_council();
@@ -77,7 +68,7 @@ void Answers::follow_council() {
   }
 }
 
-void Answers::give_up_on_keeper(std::string_view why) {
+void Answers::give_up_on_keeper(const Reason& why) {
   for (const RequestId id : std::exchange(awaiting_keeper_, {})) refuse(id, why, true);
 }
 

@@ -18,7 +18,7 @@ class Answers {
   // If an earlier run's request with the same token has taken effect, acknowledges this one and
   // returns true.
   bool answer_if_retry(RequestId id);
-  void refuse(RequestId id, std::string_view why, bool may_have_applied = false);
+  void refuse(RequestId id, const Reason& why, bool may_have_applied = false);
   // Answers a request whose own entry has just been applied.
   void give_verdict(RequestId id, const Entry& entry, const Outcome& outcome);
 
@@ -27,7 +27,7 @@ class Answers {
   // A request to make the servers the council is waiting. It is answered only once the keeper has
   // the seat.
   bool awaits_keeper() const { return !awaiting_keeper_.empty(); }
-  void give_up_on_keeper(std::string_view why);
+  void give_up_on_keeper(const Reason& why);
 
   // Holds all requests back. That is needed while a crash could lose the record of their tokens.
   void hold(bool holds) { is_held_ = holds; }
@@ -52,9 +52,6 @@ class Answers {
   std::vector<AppliedRequests::Effect> effects_under_way_;
 };
 
-bool has_applied_own_join(const Replica& replica);
-// Whether the ledger shows the present. Before that, it lists people who may have left long ago.
-bool has_caught_up(const Replica& replica);
 // The servers are the council, and no host has been able to acknowledge anything for seconds.
 bool is_in_outage(const Replica& replica);
 

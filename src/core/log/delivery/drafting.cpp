@@ -142,7 +142,7 @@ Entry draft(const Request& request) {
 Result<std::string> ballot_for(const Request& request, const Replica& replica) {
   const std::optional<voting::Vote>& vote = replica.ledger().vote();
   if (!vote || !vote->is_open || vote->count.vote() != request.vote)
-    return Failure{std::string(explain(Verdict::kNoVote))};
+    return Failure{explain(Verdict::kNoVote).text};
   const std::vector<std::string> choices = vote->count.motion().choices;
   const PeerConfig& config = replica.context.config;
   voting::Ballot ballot{

@@ -181,7 +181,7 @@ void EventPush::spread(Position after, Position through) {
                                     : nullptr) {
       enlist(target->member.id, after, kRepeatsOfAnOrder).order = order;
     }
-    if (!leading || store.term_at(position) != store.term() || entry.author == replica_.seat())
+    if (!leading || store.term_at(position) != store.term() || entry.author == replica_.run())
       continue;
     if (is_request(entry.kind)) answer(entry.author.member);
     // A short log is cheaper to send to a newcomer than to be asked for. A crowd gets it from its

@@ -99,7 +99,7 @@ void FetchServer::on_fetch(const Contact& from, const Fetch& fetch) {
     // A run that has yet to be admitted is offered a snapshot when it is, unless it has a seat,
     // since the leader may need its disk to admit anyone. A run that is left over from an earlier
     // meeting is admitted only once it has read that in the log.
-    const Seat run{from.id, from.boot};
+    const RunId run{from.id, from.boot};
     const bool joined = replica_.ledger().present(run) || replica_.ledger().is_left_over(run);
     const bool manages_without = !replica_.ledger().roster().find(from.id) &&
                                  store.term_at(replica_.commit()) == store.term();

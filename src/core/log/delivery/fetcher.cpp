@@ -197,7 +197,7 @@ std::optional<Fetch> Fetcher::next_question() const {
   }
   if (goal_ > replica_.commit()) {
     // After a restart, an answer that fits the log's end shows that all before it is committed.
-    const bool restarted = !replica_.ledger().present(replica_.seat());
+    const bool restarted = !replica_.ledger().present(replica_.run());
     const Position after =
         restarted && !doubts_tail_ ? std::min(store.last(), goal_ - 1) : replica_.commit();
     using enum Fetch::Purpose;

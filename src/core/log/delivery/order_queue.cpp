@@ -17,14 +17,14 @@ constexpr Duration kSpreadAfter = 500ms;
 void OrderQueue::submit(const Request& request, uint64_t serial) {
   const Ledger& ledger = replica_.ledger();
   Unsigned& given = unsigned_.emplace_back(Unsigned{request, serial});
-  if (has_caught_up(replica_)) {
+  if (replica_.attendance.is_current()) {
     given.seen = ledger.applied();
     given.seen_index = ledger.last_index();
   }
   if (request.meant != kNobody) {
     given.meant.push_back(request.meant);
   } else if (has_target(draft(request).kind) && request.account.empty() &&
-             has_caught_up(replica_)) {
+             replica_.attendance.is_current()) {
     given.meant = targets_of(request, ledger);
   }
   sign_more();
@@ -32,7 +32,7 @@ void OrderQueue::submit(const Request& request, uint64_t serial) {
 
 void OrderQueue::sign_more() {
   while (!unsigned_.empty() && !enquiry_covers_ && signed_.size() < kMostSignedOrders &&
-         !answers_.is_held() && has_caught_up(replica_) && sign(unsigned_.front())) {
+         !answers_.is_held() && replica_.attendance.is_current() && sign(unsigned_.front())) {
     unsigned_.pop_front();
   }
 }
@@ -47,7 +47,7 @@ bool OrderQueue::sign(Unsigned& given) {
     given.seen_index = ledger.last_index();
   }
   Entry order = draft(request);
-  order.author = replica_.seat();
+  order.author = replica_.run();
   order.seen = given.seen;
   if (order.kind == EntryKind::kDeleteChat) order.seen_index = given.seen_index;
   if (order.kind == EntryKind::kReplaceInvite) {
@@ -81,13 +81,17 @@ void OrderQueue::enqueue(std::optional<RequestId> id, uint64_t serial, Entry ord
   signed_.push_back({id, serial, order.kind, encode(order)});
 }
 
-// A microphone that went off while the order waited stays off. Other orders end by themselves.
-void OrderQueue::refuse(const Signed& order, std::string_view why, bool may_have_applied) {
+// A device that a mute has switched off while it waited stays off. Other orders end by themselves.
+void OrderQueue::refuse(const Signed& order, const Reason& why, bool may_have_applied) {
+  using enum EntryKind;
   if (!order.id) return end_enquiry(Verdict::kMeetingOver);
   const bool switches_off =
-      order.kind == EntryKind::kMuteAll || order.kind == EntryKind::kMuteMicrophone;
-  if (switches_off && order.is_spread && !may_have_applied)
-    return answers_.refuse(*order.id, kMayHaveBeenObeyed, true);
+      order.kind == kMute || order.kind == kMuteAll || order.kind == kMuteMicrophone;
+  if (switches_off && order.is_spread && !may_have_applied) {
+    const std::string text =
+        "it may have switched devices off while it waited, but was not stored: ";
+    return answers_.refuse(*order.id, {Cause::kMayHaveBeenObeyed, text + why.text}, true);
+  }
   answers_.refuse(*order.id, why, may_have_applied);
 }
 
@@ -117,7 +121,7 @@ void OrderQueue::on_level_with_neighbour() {
 
 void OrderQueue::on_applied(const Entry& entry, const Outcome& outcome) {
   timer_.on_log_moved();
-  const bool is_own = is_order(entry.kind) && entry.author == replica_.seat() &&
+  const bool is_own = is_order(entry.kind) && entry.author == replica_.run() &&
                       outcome.verdict != Verdict::kOutOfTurn;
   const auto own = std::ranges::find_if(signed_, [&](const Signed& each) {
     if (!is_own) return false;
@@ -130,11 +134,14 @@ void OrderQueue::on_applied(const Entry& entry, const Outcome& outcome) {
     timer_.restart();
     if (!order.id) {
       end_enquiry(outcome.verdict);
-    } else if (outcome.verdict == Verdict::kAccepted) {
+    } else if (outcome.verdict == Verdict::kAccepted || outcome.verdict == Verdict::kNamePassedOn) {
+      // If the name has passed on, the run that a mute was meant for is gone, and nobody who is in
+      // the call can have obeyed it.
       answers_.give_verdict(*order.id, entry, outcome);
     } else if (outcome.verdict == Verdict::kNoSuchMember &&
                replica_.ledger().lobby().expected(entry.name)) {
-      refuse(order, "that visitor has not joined, and can only be admitted or turned away");
+      refuse(order,
+             plainly("that visitor has not joined, and can only be admitted or turned away"));
     } else {
       refuse(order, explain(outcome.verdict));
     }
@@ -163,19 +170,19 @@ void OrderQueue::give_up_those_not_awaited(bool has_skipped) {
       const bool was_demoted = own && own->demoted_ms != 0 && !own->member.moderator;
       refuse(order, explain(was_demoted ? Verdict::kNotModerator : Verdict::kMeetingOver));
     } else {
-      refuse(order, "a later order was stored first, so give this one again");
+      refuse(order, plainly("a later order was stored first, so give this one again"));
     }
     return true;
   });
 }
 
-void OrderQueue::refuse_unsigned(std::string_view why) {
+void OrderQueue::refuse_unsigned(const Reason& why) {
   enquiry_covers_.reset();
   signed_.remove_if([](const Signed& order) { return !order.id; });
   for (const Unsigned& given : std::exchange(unsigned_, {})) answers_.refuse(given.request.id, why);
 }
 
-void OrderQueue::close(std::string_view why, bool saw_departure) {
+void OrderQueue::close(const Reason& why, bool saw_departure) {
   const bool may_be_carried = replica_.ledger().moderator(replica_.id()) != nullptr;
   for (const Signed& order : std::exchange(signed_, {})) {
     if (order.id)

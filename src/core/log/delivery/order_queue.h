@@ -30,10 +30,10 @@ class OrderQueue {
   // Call this when this peer has applied everything that a neighbour has.
   void on_level_with_neighbour();
   // Refuses the orders that are not signed yet, so that a leave need not wait for them.
-  void refuse_unsigned(std::string_view why);
+  void refuse_unsigned(const Reason& why);
   // Answers every order. Unless this peer has applied its own departure, those that it has offered
   // may still take effect. Those that members hold may do so in any case.
-  void close(std::string_view why, bool saw_departure);
+  void close(const Reason& why, bool saw_departure);
 
   void spread(Alarm& alarm);
   // Writes the orders that should be offered to the leader now into `buffer`, and returns them. An
@@ -74,7 +74,7 @@ class OrderQueue {
   void enqueue(std::optional<RequestId> id, uint64_t serial, Entry order);
   void end_enquiry(Verdict verdict);
   void give_up_those_not_awaited(bool has_skipped);
-  void refuse(const Signed& order, std::string_view why, bool may_have_applied = false);
+  void refuse(const Signed& order, const Reason& why, bool may_have_applied = false);
 
   Replica& replica_;
   Answers& answers_;

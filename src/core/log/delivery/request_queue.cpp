@@ -34,7 +34,8 @@ bool RequestQueue::has_room_for_number() const {
 
 void RequestQueue::number_more(uint64_t before, bool may_leave) {
   // A retry waits until this peer can know what became of its first try.
-  const bool must_wait = answers_.is_held() || (answers_.has_retries() && !has_caught_up(replica_));
+  const bool must_wait =
+      answers_.is_held() || (answers_.has_retries() && !replica_.attendance.is_current());
   for (; !unnumbered_.empty() && unnumbered_.front().serial < before && !must_wait &&
          has_room_for_number();
        unnumbered_.pop_front()) {
@@ -48,7 +49,7 @@ void RequestQueue::number_more(uint64_t before, bool may_leave) {
 }
 
 void RequestQueue::enqueue(Numbered request, Entry entry) {
-  entry.author = replica_.seat();
+  entry.author = replica_.run();
   request.number = entry.number = ++last_number_;
   request.kind = entry.kind;
   request.body = encode(entry);
@@ -69,7 +70,7 @@ void RequestQueue::void_if_retry(Numbered& request) const {
 void RequestQueue::drop_retries_of(RequestToken token) {
   for (Numbered& request : numbered_) void_if_retry(request);
   // A run that was ever vouched for may have shown the line, and others count its lines.
-  if (has_caught_up(replica_) || replica_.attendance.has_reentered()) return;
+  if (replica_.attendance.is_current() || replica_.attendance.has_reentered()) return;
   unnumbered_.remove_if([&](const Unnumbered& each) {
     return each.request.token == token && answers_.answer_if_retry(each.request.id);
   });
@@ -81,7 +82,7 @@ void RequestQueue::on_applied(const Entry& entry, const Outcome& outcome) {
   timer_.on_log_moved();
   if (entry.author.member != replica_.id() || !is_request(entry.kind) || is_order(entry.kind))
     return;
-  if (entry.author != replica_.seat()) return drop_retries_of(entry.token);
+  if (entry.author != replica_.run()) return drop_retries_of(entry.token);
   if (numbered_.empty() || entry.number != numbered_.front().number ||
       outcome.verdict == Verdict::kOutOfTurn) {
     return;
@@ -100,7 +101,7 @@ void RequestQueue::on_passed(uint64_t last_request) {
   }
 }
 
-void RequestQueue::refuse_unnumbered(std::string_view why) {
+void RequestQueue::refuse_unnumbered(const Reason& why) {
   for (const Unnumbered& each : std::exchange(unnumbered_, {}))
     answers_.refuse(each.request.id, why);
 }
@@ -111,12 +112,12 @@ void RequestQueue::refuse_for_want_of_room(size_t shown) {
     const RequestKind kind = each.request.kind;
     if (!lanternhall::has_text(kind) || (kind == RequestKind::kChat && ahead++ < shown))
       return false;
-    answers_.refuse(each.request.id, kNoRoomForChat);
+    answers_.refuse(each.request.id, no_room_for_chat());
     return true;
   });
 }
 
-void RequestQueue::refuse_after(uint64_t last_request, std::string_view why) {
+void RequestQueue::refuse_after(uint64_t last_request, const Reason& why) {
   numbered_.remove_if([&](const Numbered& request) {
     if (request.id && request.number > last_request) answers_.refuse(*request.id, why);
     return request.number > last_request;
@@ -124,7 +125,7 @@ void RequestQueue::refuse_after(uint64_t last_request, std::string_view why) {
 }
 
 void RequestQueue::give_up_for_next_meeting(Rejoin& rejoin) {
-  const std::string_view why = explain(Verdict::kMeetingOver);
+  const Reason why = explain(Verdict::kMeetingOver);
   rejoin.last_request = last_number_;
   for (const Numbered& request : std::exchange(numbered_, {})) {
     if (!request.id) {  // the leave
@@ -140,7 +141,7 @@ void RequestQueue::give_up_for_next_meeting(Rejoin& rejoin) {
   }
 }
 
-void RequestQueue::close(std::string_view why, bool saw_departure) {
+void RequestQueue::close(const Reason& why, bool saw_departure) {
   for (const Numbered& request : std::exchange(numbered_, {})) {
     if (request.id)
       answers_.refuse(*request.id, why, !saw_departure && request.number <= last_offered_);
@@ -220,7 +221,7 @@ ByteView RequestQueue::poll(std::span<uint8_t> buffer, Alarm& alarm) {
   if (replica_.store.last() == 0 && numbered_.front().id) return {};
   // Until this run has applied its own join, an earlier run's request may still turn out to have
   // taken effect.
-  if (answers_.has_retries() && !has_applied_own_join(replica_)) return {};
+  if (answers_.has_retries() && !replica_.caught_up()) return {};
 
   const Time now = replica_.now();
   Writer out(buffer);

@@ -8,8 +8,9 @@
 namespace lanternhall::control {
 
 inline constexpr size_t kMostWaitingRequests = 2048;
-inline constexpr std::string_view kNoRoomForChat =
-    "the rendezvous has no room for more of this call's chat";
+inline Reason no_room_for_chat() {
+  return {Cause::kNoRoomForChat, "the rendezvous has no room for more of this call's chat"};
+}
 
 // This run's requests that need no moderator: chat, posts, hands, notices of recording, and at last
 // its leave. Orders are in OrderQueue.
@@ -32,17 +33,17 @@ class RequestQueue {
   // be seen.
   void on_passed(uint64_t last_request);
   // Refuses the requests that have no number yet, so that a leave need not wait for them.
-  void refuse_unnumbered(std::string_view why);
+  void refuse_unnumbered(const Reason& why);
   // Refuses the chat and posts that have no number yet, except the first `shown` lines, which other
   // members have already seen.
   void refuse_for_want_of_room(size_t shown);
   // Refuses the requests after that number, since the log will take no more from this run.
-  void refuse_after(uint64_t last_request, std::string_view why);
+  void refuse_after(uint64_t last_request, const Reason& why);
   // Refuses every waiting request, and records in `rejoin` which numbers were given up.
   void give_up_for_next_meeting(Rejoin& rejoin);
   // Answers every request. Unless this peer has applied its own departure, those that it has
   // offered may still take effect.
-  void close(std::string_view why, bool saw_departure);
+  void close(const Reason& why, bool saw_departure);
 
   // Writes the requests that should be offered to the leader now into `buffer`, and returns them.
   ByteView poll(std::span<uint8_t> buffer, Alarm& alarm);

@@ -36,7 +36,7 @@ Bytes signed_part(SignedLine line) {
   return encoded(std::string_view("lanternhall unsaved line"), line);
 }
 
-uint64_t UnsavedLines::held_through(const Seat& run, const PresentRun& author) const {
+uint64_t UnsavedLines::held_through(const RunId& run, const PresentRun& author) const {
   const auto found = authors_.find(run);
   return found == authors_.end() ? author.lines : found->second.through();
 }
@@ -185,7 +185,7 @@ void UnsavedLines::close() {
   for (auto& [run, author] : authors_) doubt(author);
 }
 
-bool UnsavedLines::is_of_member(const Seat& run, const Author& author) const {
+bool UnsavedLines::is_of_member(const RunId& run, const Author& author) const {
   const Ledger& ledger = replica_.ledger();
   return ledger.roster().find(run.member) && present_run(ledger, run, author.had_applied);
 }
@@ -196,7 +196,7 @@ bool UnsavedLines::any_of_members() const {
 }
 
 size_t UnsavedLines::own_lines() const {
-  const auto own = authors_.find(replica_.seat());
+  const auto own = authors_.find(replica_.run());
   return own == authors_.end() ? 0 : own->second.lines.size();
 }
 
@@ -204,7 +204,7 @@ void UnsavedLines::sign_own(const RequestQueue& own, Alarm& alarm) {
   const Ledger& ledger = replica_.ledger();
   const Time waits_since = own.chat_waits_since();
   if (waits_since == kNever) return;
-  const std::optional<PresentRun> self = present_run(ledger, replica_.seat(), ledger.applied());
+  const std::optional<PresentRun> self = present_run(ledger, replica_.run(), ledger.applied());
   if (!self || !ledger.may_chat(replica_.id())) return;
   // While the call works, a line is only waiting for its turn, and spreading it would add to the
   // load. Only the host and its deputies hear of progress often enough to act on a short silence.
@@ -214,7 +214,7 @@ void UnsavedLines::sign_own(const RequestQueue& own, Alarm& alarm) {
     due = std::min(due, std::max(waits_since, worked_at) + kSpreadAfter);
   if (replica_.now() < due) return alarm.no_later_than(due);
 
-  SignedLine line{.author = replica_.seat(), .after = ledger.applied()};
+  SignedLine line{.author = replica_.run(), .after = ledger.applied()};
   for (const MemberId member : orders_.kicked()) {
     if (line.kicked.full()) return;
     line.kicked.push_back(member);

@@ -67,10 +67,10 @@ class UnsavedLines {
     uint64_t through() const { return saved + lines.size(); }
   };
 
-  uint64_t held_through(const Seat& run, const PresentRun& author) const;
+  uint64_t held_through(const RunId& run, const PresentRun& author) const;
   Neighbour& neighbour_of(Author& author, MemberId member);
   bool has_room_for(MemberId member) const;
-  bool is_of_member(const Seat& run, const Author& author) const;
+  bool is_of_member(const RunId& run, const Author& author) const;
   void sign_own(const RequestQueue& own, Alarm& alarm);
   void keep(const PresentRun& run, const SignedLine& line);
   void tell(const Author& author, const Line& line, UnsavedLine::Fate fate,
@@ -83,7 +83,7 @@ class UnsavedLines {
 
   Replica& replica_;
   const WaitingOrders& orders_;
-  std::map<Seat, Author> authors_;
+  std::map<RunId, Author> authors_;
   uint64_t last_id_ = 0;
   Time log_moved_at_ = kLongAgo;
 };

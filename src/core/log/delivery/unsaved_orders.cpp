@@ -143,7 +143,7 @@ void UnsavedOrders::tell_of_kicks(std::span<const MemberId> kicked, Alarm& alarm
     tell_kicked_at_ = replica_.now() + 2 * kRepeatEvery;
     for (const Held& held : held_) {
       const Entry order = held.entry();
-      const bool tells = order.author == replica_.seat() || replica_.tree.parent() == kNobody;
+      const bool tells = order.author == replica_.run() || replica_.tree.parent() == kNobody;
       if (!tells || order.kind != EntryKind::kKick || order.targets.empty()) continue;
       if (std::ranges::count(kicked, order.targets[0]) == 0) continue;
       std::array<uint8_t, kMessageBudget> buffer;

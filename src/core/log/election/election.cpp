@@ -28,7 +28,7 @@ bool Election::suspecting() const {
 Suspicion Election::own_suspicion() const {
   const LogStore& store = replica_.store;
   Suspicion own{store.term(), store.end(), store.is_forgetful()};
-  if (store.tenants() != Tenants::only(replica_.seat().boot)) own.tenants = store.tenants();
+  if (store.tenants() != Tenants::only(replica_.run().boot)) own.tenants = store.tenants();
   for (const Suspecter& suspecter : suspecters_) own.term = std::max(own.term, suspecter.said.term);
   return own;
 }
@@ -36,7 +36,7 @@ Suspicion Election::own_suspicion() const {
 void Election::on_suspicion(const Contact& from, const Suspicion& suspicion) {
   const LogStore& store = replica_.store;
   if (takes_part() && electors(store).contains(from.id)) {
-    const Seat run{from.id, from.boot};
+    const RunId run{from.id, from.boot};
     const auto known = std::ranges::find(suspecters_, run, &Suspecter::run);
     const Time first_heard = known == suspecters_.end() ? replica_.now() : known->first_heard;
     std::erase_if(suspecters_, [&](const Suspecter& old) { return old.run.member == from.id; });
@@ -121,8 +121,8 @@ void Election::on_vote(const Contact& from, const Vote& vote) {
 }
 
 void Election::stand(Term term) {
-  candidacy_ = {term, replica_.store.end(), suspecters_, {{replica_.seat(), replica_.store.end()}}};
-  candidacy_->stand_ins.push_back({replica_.seat(), own_suspicion(), replica_.now()});
+  candidacy_ = {term, replica_.store.end(), suspecters_, {{replica_.run(), replica_.store.end()}}};
+  candidacy_->restarted.push_back({replica_.run(), own_suspicion(), replica_.now()});
   replica_.leader.forget();
   replica_.context.driver.trace({.kind = TraceKind::kStood, .term = term});
   vote_for(term, replica_.id());
@@ -145,7 +145,7 @@ void Election::on_keepers_vote(Term term, Time as_of) {
     return other.first_heard > as_of && !replica_.store.council().contains(other.run);
   };
   std::erase_if(suspecters_, is_late);
-  if (candidacy_) std::erase_if(candidacy_->stand_ins, is_late);
+  if (candidacy_) std::erase_if(candidacy_->restarted, is_late);
   if (takes_part() && term > replica_.store.term() && electable(replica_.store.end())) stand(term);
   if (candidacy_ && candidacy_->term == term) candidacy_->has_keeper = true;
 }
@@ -209,7 +209,7 @@ bool Election::counts_disks(std::span<const Suspecter> present) const {
 
 // A folder that was refilled from other members, or that its owner left for another device, has a
 // log. But it lacks what the run that this peer's log relies on had stored.
-bool Election::has_forgotten(const Seat& run, const Suspicion& said) const {
+bool Election::has_forgotten(const RunId& run, const Suspicion& said) const {
   const BootId counted_on = replica_.counted_run(run.member).boot;
   return said.forgetful || (run.boot != counted_on && !said.tenants.include(counted_on));
 }
@@ -220,7 +220,7 @@ bool Election::electable(const LogEnd& log, bool with_keeper) const {
   Tally tally(store.seating());
   if (with_keeper) tally.add_keeper();
   if (store.end() <= log)
-    tally.add(replica_.seat(), by_disks, has_forgotten(replica_.seat(), own_suspicion()));
+    tally.add(replica_.run(), by_disks, has_forgotten(replica_.run(), own_suspicion()));
   for (const auto& [run, said, heard, first_heard] : suspecters_) {
     if (said.log <= log) tally.add(run, by_disks, has_forgotten(run, said));
   }
@@ -229,10 +229,10 @@ bool Election::electable(const LogEnd& log, bool with_keeper) const {
 
 // The root ranks first, since the tree depends on it, and runs that have lost their seats rank
 // last.
-size_t Election::rank(const Seat& run) const {
+size_t Election::rank(const RunId& run) const {
   const Council& council = replica_.store.council();
   const MemberList& succession = replica_.host.succession();
-  const size_t place = std::ranges::find(council, run.member, &Seat::member) - council.begin();
+  const size_t place = std::ranges::find(council, run.member, &RunId::member) - council.begin();
   if (!council.contains(run)) return 1 + 2 * kMaxSeats + place;
   if (run.member == replica_.tree.root()) return 0;
   if (!succession.contains(run.member)) return 1 + kMaxSeats + place;
@@ -244,8 +244,8 @@ size_t Election::rank(const Seat& run) const {
 // died with the host. The best-ranked voter may still need this peer's suspicion, so it gets a
 // whole round trip.
 Duration Election::deference() const {
-  const auto is_better = [&](const Seat& run) { return rank(run) < rank(replica_.seat()); };
-  const auto is_awaited = [&](const Seat& seat) {
+  const auto is_better = [&](const RunId& run) { return rank(run) < rank(replica_.run()); };
+  const auto is_awaited = [&](const RunId& seat) {
     return is_better(seat) && seat != kKeepersSeat && seat.member != replica_.host.id() &&
            std::ranges::count(suspecters_, seat, &Suspecter::run) == 0;
   };
@@ -276,26 +276,26 @@ void Election::consider_standing(Alarm& alarm) {
 std::optional<Mandate> Election::count_votes() const {
   const LogStore& store = replica_.store;
   if (!candidacy_ || !store.vote_is_durable()) return std::nullopt;
-  const std::vector<Suspecter>& stand_ins = candidacy_->stand_ins;
-  const auto stands_in = [&](const Seat& run) {
-    return counts_disks(stand_ins) && std::ranges::count(stand_ins, run, &Suspecter::run) > 0;
+  const std::vector<Suspecter>& restarted = candidacy_->restarted;
+  const auto counts_by_disk = [&](const RunId& run) {
+    return counts_disks(restarted) && std::ranges::count(restarted, run, &Suspecter::run) > 0;
   };
   Tally tally(store.seating());
   if (candidacy_->has_keeper) tally.add_keeper();
   for (const Backer& backer : candidacy_->backers) {
-    const auto stand_in = std::ranges::find(stand_ins, backer.run, &Suspecter::run);
-    tally.add(backer.run, stands_in(backer.run),
-              stand_in != stand_ins.end() && has_forgotten(backer.run, stand_in->said));
+    const auto own_word = std::ranges::find(restarted, backer.run, &Suspecter::run);
+    tally.add(backer.run, counts_by_disk(backer.run),
+              own_word != restarted.end() && has_forgotten(backer.run, own_word->said));
   }
   if (!tally.elects()) return std::nullopt;
   Mandate mandate{store.seating(), candidacy_->backers};
   mandate.is_meeting = std::ranges::any_of(mandate.backers, &Backer::is_meeting);
   Council& council = mandate.seating.council;
   std::erase_if(mandate.backers, [&](const Backer& backer) {
-    const bool counted = !tally.seated_majority() && stands_in(backer.run);
-    return !counted && !store.council().contains(backer.run) && backer.run != replica_.seat();
+    const bool counted = !tally.seated_majority() && counts_by_disk(backer.run);
+    return !counted && !store.council().contains(backer.run) && backer.run != replica_.run();
   });
-  for (Seat& seat : council) {
+  for (RunId& seat : council) {
     for (const Backer& backer : mandate.backers) {
       if (backer.run.member == seat.member) seat = backer.run;
     }

@@ -8,7 +8,7 @@
 namespace lanternhall::control {
 
 struct Backer {
-  Seat run;
+  RunId run;
   LogEnd log;
   bool is_meeting = false;  // see Vote
 };
@@ -56,7 +56,7 @@ class Election {
 
  private:
   struct Suspecter {
-    Seat run;
+    RunId run;
     Suspicion said;
     Time heard;
     Time first_heard = kLongAgo;
@@ -65,7 +65,7 @@ class Election {
     Term term = 0;
     LogEnd log;
     // Restarted voters that backed the pre-vote, and whose votes therefore count in a recovery.
-    std::vector<Suspecter> stand_ins;
+    std::vector<Suspecter> restarted;
     std::vector<Backer> backers;
     bool has_keeper = false;
   };
@@ -75,9 +75,9 @@ class Election {
   Suspicion own_suspicion() const;
   void repeat_to_electors(Alarm& alarm);
   bool counts_disks(std::span<const Suspecter> present) const;
-  bool has_forgotten(const Seat& run, const Suspicion& said) const;
+  bool has_forgotten(const RunId& run, const Suspicion& said) const;
   bool electable(const LogEnd& log, bool with_keeper = true) const;
-  size_t rank(const Seat& run) const;
+  size_t rank(const RunId& run) const;
   Duration deference() const;
   void consider_standing(Alarm& alarm);
   void vote_for(Term term, MemberId candidate);

@@ -26,27 +26,32 @@ Obstacle why_unanswered(const keeper::View& view) {
   return view.other_version != 0 ? Obstacle::kKeeperIsOlder : Obstacle::kKeeperIsSilent;
 }
 
-std::string explain(const Holdup& holdup) {
+Reason explain(const Holdup& holdup) {
   switch (holdup.obstacle) {
     case Obstacle::kNone:
       break;
     case Obstacle::kHostObjects:
       return "the call has a host, which this peer cannot reach";
     case Obstacle::kShutOut:
-      return std::string(explain(Verdict::kReplacedInvite));
+      return explain(Verdict::kReplacedInvite);
     case Obstacle::kDoor:
-      return std::string(explain(Verdict::kMustWait));
+      return explain(Verdict::kMustWait);
     case Obstacle::kKeeperIsSilent:
-      return "the rendezvous, which stores this call's events, does not answer. Sound and video go "
-             "on, and events wait until it is back";
+      return {
+          Cause::kServerSilent,
+          "the rendezvous, which stores this call's events, does not answer. Sound and video go "
+          "on, and events wait until it is back"};
     case Obstacle::kKeeperIsNewer:
-      return "the rendezvous runs a newer version of Lanternhall: upgrade to use it";
+      return {Cause::kOtherVersion,
+              "the rendezvous runs a newer version of Lanternhall: upgrade to use it"};
     case Obstacle::kKeeperIsOlder:
-      return "the rendezvous runs an older version of Lanternhall: its operator must upgrade it";
+      return {Cause::kOtherVersion,
+              "the rendezvous runs an older version of Lanternhall: its operator must upgrade it"};
     case Obstacle::kKeeperForgot:
-      return "the rendezvous has lost some or all of this call's events. Its operator can bring "
-             "back its state folder, or a moderator can `reopen` the call from the events that "
-             "they hold";
+      return {Cause::kAwaitsReopening,
+              "the rendezvous has lost some or all of this call's events. Its operator can bring "
+              "back its state folder, or a moderator can `reopen` the call from the events that "
+              "they hold"};
     case Obstacle::kOtherKeeper:
       return "the rendezvous server that stores this call's events does not answer, and those that "
              "do have another key. Events wait until it is back. Only if it is lost for good "
@@ -84,14 +89,16 @@ std::string explain(const Holdup& holdup) {
                         ", since they may hold events that nobody here has") +
              ". A moderator can `reopen` it without them, by forcing that";
     case Obstacle::kReopeningWaits:
-      return "the reopening waits for " + listed(holdup.absent) +
-             ", who may hold events that it would lack. " +
-             (holdup.being_kicked.empty()
-                  ? "Ask any who are absent to join, or force"
-                  : listed(holdup.being_kicked) + " cannot answer while a kick waits, so force") +
-             " `reopen` to go on without those events";
+      return {
+          Cause::kAwaitsReopening,
+          "the reopening waits for " + listed(holdup.absent) +
+              ", who may hold events that it would lack. " +
+              (holdup.being_kicked.empty()
+                   ? "Ask any who are absent to join, or force"
+                   : listed(holdup.being_kicked) + " cannot answer while a kick waits, so force") +
+              " `reopen` to go on without those events"};
   }
-  return "";
+  return {};
 }
 
 }  // namespace lanternhall::control

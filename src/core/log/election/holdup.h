@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "core/boundary/reason.h"
 #include "core/keeper/client/client.h"
 
 namespace lanternhall::control {
@@ -39,7 +40,7 @@ struct Holdup {
 
 // Why no quorum of the call's own keeper answers.
 Obstacle why_unanswered(const keeper::View& view);
-// Describes the holdup to a user. Returns an empty string for Obstacle::kNone.
-std::string explain(const Holdup& holdup);
+// Describes the holdup to a user. Returns an empty reason for Obstacle::kNone.
+Reason explain(const Holdup& holdup);
 
 }  // namespace lanternhall::control

@@ -351,6 +351,8 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Candidacy& candidacy) {
     // A host gives way to a larger part of the call, so the next ballot says how many members
     // support this candidate.
     turns_.ask_for_support();
+    // The host may be a newcomer who came while this part of the call was asleep or offline.
+    if (!replica_.transport.find(client.view().host.member)) replica_.transport.seek_members();
     const bool may_prevail = refusals == 1 || (turns_.supporters() > 0 && refusals < kQuickBallots);
     // The host must hear of a rival every few seconds, so only a slow member waits much longer.
     const Duration pause =
@@ -457,7 +459,7 @@ KeeperElection::Outcome KeeperElection::take_office(const Candidacy& candidacy) 
   if (!store.holds(base) ||
       (base.position < replica_.settled() && !opens && store.seating_at(base.position).is_kept())) {
     const Obstacle obstacle = store.holds(base) ? Obstacle::kKeeperForgot : Obstacle::kUnreadable;
-    if (candidacy.purpose == Purpose::kReopen) reopening_.give_up(explain(Holdup{obstacle}));
+    if (candidacy.purpose == Purpose::kReopen) reopening_.give_up(explain(Holdup{obstacle}).text);
     wait(obstacle, kBetweenVainTries);
     return {};
   }

@@ -54,7 +54,7 @@ void MeetingBoundary::on_woken() {
 // A host may have logged this run's join, and been replaced before it could say so.
 bool MeetingBoundary::has_stayed(const Ledger& ledger) const {
   return replica_.isolation.has_kept_company() ||
-         (ledger.present(replica_.seat()) && replica_.isolation.found_at() == kLongAgo);
+         (ledger.present(replica_.run()) && replica_.isolation.found_at() == kLongAgo);
 }
 
 // A member that restarts within 30 s has never left the roster, and that is how a page reloads. Its
@@ -86,7 +86,7 @@ Boundary MeetingBoundary::decide(bool backer_has_stayed) {
   if (!ledger.in_session()) return Boundary::kMeeting;
   // If this run is left over from an earlier meeting, the company that it has kept says nothing
   // about the current one.
-  if (goes_on) return ledger.is_left_over(replica_.seat()) ? Boundary::kBacklog : Boundary::kNone;
+  if (goes_on) return ledger.is_left_over(replica_.run()) ? Boundary::kBacklog : Boundary::kNone;
   // Voters elect without the keeper, and none of them has had a host for 30 s.
   const bool voters_were_away = !replica_.store.is_kept() && replica_.attendance.has_joined();
   if (is_vacant_ || voters_were_away || (client && client->vacancy() >= keeper::kMeetingEndsAfter))

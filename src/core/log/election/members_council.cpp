@@ -22,8 +22,8 @@ bool was_replaced_by_successor(const LogStore& store, Position shared, const kee
   const Seating before = store.seating_at(shared);
   return entry && entry->kind == EntryKind::kCouncil && next.term > store.end().term &&
          before.members() > 1 && start_of(entry->seating.history) == start_of(before.history) &&
-         std::ranges::is_permutation(entry->seating.council, before.council, {}, &Seat::member,
-                                     &Seat::member);
+         std::ranges::is_permutation(entry->seating.council, before.council, {}, &RunId::member,
+                                     &RunId::member);
 }
 
 }  // namespace

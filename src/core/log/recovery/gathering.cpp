@@ -295,7 +295,7 @@ void Gathering::drop_what_was_never_acknowledged() {
   const TermTag last = store.tag_at(store.last());
   const auto wrote_last = [&](BootId run) { return last == tag_of(store.end().term, run); };
   const bool is_running =
-      wrote_last(replica_.seat().boot) ||
+      wrote_last(replica_.run().boot) ||
       std::ranges::any_of(replica_.transport.contacts(), [&](const Contact& contact) {
         return answers_.contains(contact.id) && wrote_last(contact.boot);
       });

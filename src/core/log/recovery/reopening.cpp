@@ -6,6 +6,7 @@ namespace lanternhall::control {
 namespace {
 
 constexpr Duration kBetweenCanvasses = 1s;
+constexpr std::string_view kUnknownHost = "an unknown guest";
 
 }  // namespace
 
@@ -20,10 +21,12 @@ void Reopening::ask(bool takes_back) {
 }
 
 // Whether this meeting had a working host until shortly before the keeper restarted. Someone else
-// may have hosted during that short silence. But no guest can have become a stand-in so soon, so
-// only an appointed moderator can have given an order.
+// may have hosted during that silence, so the keeper must be able to name the last host, whose log
+// has everything that was acknowledged.
 bool Reopening::heard_keeper_until_it_failed() const {
-  return replica_.host.able_at() >= replica_.keeper.started_at() - kStandInAfter;
+  const KeeperLink& link = replica_.keeper;
+  return replica_.host.able_at() >=
+         std::max(link.started_at() - keeper::kMeetingEndsAfter, link.watched_since());
 }
 
 // Only one moderator tries to reopen the call: the last host if it is one, and otherwise the first
@@ -140,8 +143,14 @@ Reopening::Step Reopening::begin_from_keepers_log(Check& check) {
     return Step::kWait;
   }
   if (!catch_up_.skip_what_the_keeper_lacks()) return Step::kWait;
-  if (replica_.store.last() == 0 && !moderates(replica_.id(), replica_.ledger_of_reading()))
-    return give_up(explain(Verdict::kNotModerator));
+  if (replica_.store.last() == 0) {
+    const Ledger ledger = replica_.ledger_of_reading();
+    const bool owns = ledger.deed() && ledger.deed()->owner == replica_.transport.self().key;
+    if (!moderates(replica_.id(), ledger)) {
+      return give_up(owns ? "the backup has no join of the owner, so a moderator must reopen it"
+                          : explain(Verdict::kNotModerator).text);
+    }
+  }
   catch_up_.take_reading();
   check = {replica_.now()};
   return replica_.store.last() > 0 ? Step::kWait : give_up("the backup cannot be read");
@@ -216,19 +225,24 @@ std::vector<std::string> Reopening::absent_from(const Gathering& gathering) cons
   }
   const Ledger& ledger = replica_.whole_ledger();
   const bool saw_it_fail = heard_keeper_until_it_failed();
+  const MemberId last_host =
+      replica_.keeper.open().view().last_host.value_or(keeper::LastHost{}).member;
+  const auto has_answered = [&](MemberId id) {
+    return gathering.answers().contains(id) || collected_.contains(id);
+  };
   std::vector<std::string> names;
   for (const auto& [id, account] : ledger.accounts()) {
     // The end of this log may hold a kick that was never saved, and so kept nobody out.
     const bool kick_waits = std::ranges::count(shunned_, id) > 0;
     if (id == replica_.id() || (account.presence == Presence::kKicked && !kick_waits)) continue;
-    const bool was_there =
-        account.presence == Presence::kPresent || dropped.contains(id) || kick_waits;
+    const bool was_there = account.presence == Presence::kPresent || dropped.contains(id) ||
+                           kick_waits || id == last_host;
     const bool may_have_returned = saw_it_fail ? account.member.appointed() : ledger.may_read(id);
     // A member whose kick waits has no links, and so cannot answer. If nobody has hosted since, it
     // holds no more than the last host does.
-    const bool is_excused = saw_it_fail && kick_waits && id != replica_.host.id();
-    const bool is_missing = (was_there || may_have_returned) && !is_excused &&
-                            !gathering.answers().contains(id) && !collected_.contains(id);
+    const bool is_excused =
+        saw_it_fail && kick_waits && id != replica_.host.id() && id != last_host;
+    const bool is_missing = (was_there || may_have_returned) && !is_excused && !has_answered(id);
     if (is_missing || gathering.holds_other_branch(id) ||
         (takes_back_ && other_branch_.contains(id)))
       names.push_back(account.member.name);
@@ -237,6 +251,9 @@ std::vector<std::string> Reopening::absent_from(const Gathering& gathering) cons
     if (takes_back_ && !ledger.account(id)) names.push_back(name);
   }
   std::ranges::sort(names);
+  if (last_host != kNobody && last_host != replica_.id() && !ledger.account(last_host) &&
+      !takes_back_ && (!has_answered(last_host) || gathering.holds_other_branch(last_host)))
+    names.emplace_back(kUnknownHost);
   return names;
 }
 

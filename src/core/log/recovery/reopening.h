@@ -12,6 +12,7 @@ namespace lanternhall::control {
 // - those who are in the call at the end of the gathered log;
 // - every former member, who may have come back since. If the meeting heard the keeper until that
 //   failed, only former moderators count;
+// - the last host that the keeper remembers, even if this log has never heard of it;
 // - those who have taken part in another branch, which it would replace.
 //
 // It begins unasked only if the meeting heard the keeper until that failed, and then goes on only

@@ -14,6 +14,10 @@ class Attendance {
       : context_(context), store_(store), revision_(revision) {}
 
   bool has_joined() const { return join_position_ != 0; }
+  // It has applied its own join, so further events are live.
+  bool has_caught_up() const { return has_caught_up_; }
+  // The ledger shows the call as it is now, with this member in it.
+  bool is_current() const { return has_caught_up_ || is_vouched_for_; }
   // The position of this run's committed join. It rises if the run is dropped and joins again.
   Position join_position() const { return join_position_; }
   // The join's position plus an offset, so that it rises even if a new history has lost entries.
@@ -45,6 +49,10 @@ class Attendance {
   uint64_t unreleased_rest() const;
 
   void on_joined(Position position);
+  void on_own_join_applied(Position position) {
+    has_caught_up_ = true;
+    on_joined(position);
+  }
   void on_vouched_for(Generation after);
   void on_disowned() { is_vouched_for_ = false; }
   void set_resting(bool resting);
@@ -63,6 +71,7 @@ class Attendance {
   Position join_position_ = 0;
   uint64_t incarnation_ = 0;
   Generation reentered_after_;
+  bool has_caught_up_ = false;
   bool is_vouched_for_ = false;
   Time needed_until_ = kLongAgo;
   Time dismissed_until_ = kLongAgo;

@@ -86,8 +86,8 @@ struct Deferral {
 
 // Vouches for a restarted member that knocks while no host works, by saying that it is on the
 // roster as of `commit`. Neighbours in the tree also send this to each other, to spread `hostless`.
-struct Witness {
-  static constexpr MessageType kType = MessageType::kWitness;
+struct Testimony {
+  static constexpr MessageType kType = MessageType::kTestimony;
   LogEnd commit;            // only chat has been committed since
   bool mute_waits = false;  // a mute of the receiver is waiting, so it may only listen
   // These members have been without a host too, and had committed no more than the sender.
@@ -121,7 +121,7 @@ struct OrdersHeld {
 struct SignedLine {
   static constexpr MessageType kType = MessageType::kSignedLine;
 
-  Seat author;
+  RunId author;
   uint64_t ordinal = 0;  // among that run's lines, from 1
   // The author knew of the kicks in the log up to `after`, and of the waiting ones in `kicked`.
   Position after = 0;
@@ -141,7 +141,7 @@ struct SignedLine {
 struct LinesHeld {
   static constexpr MessageType kType = MessageType::kLinesHeld;
 
-  Seat author;
+  RunId author;
   uint64_t through = 0;
 
   static void fields(auto& self, auto& codec) { codec(self.author, self.through); }
@@ -258,7 +258,7 @@ struct Visit {
 // A message for the host from a peer that cannot reach it, which other members pass on.
 struct Errand {
   static constexpr MessageType kType = MessageType::kErrand;
-  Seat from;
+  RunId from;
   PublicKey key{};
   uint64_t hops = 0;
   std::variant<Knock, Submit, Visit> body;

@@ -7,7 +7,7 @@ namespace lanternhall::control {
 class Replica;
 
 // Notices that this run has heard neither a working host nor any other member for 30 s, as under a
-// shut lid or with no network. It can then no longer know who is in the meeting. So ControlLog
+// shut lid or with no network. It can then no longer know who is in the meeting. So MeetingEnd
 // switches its devices off, refuses its requests until it hears somebody, and stops it from
 // hosting. Only the run's own clock counts, and a sleep is time like any other, even if everybody
 // else slept too.

@@ -42,7 +42,8 @@ keeper::Client& KeeperLink::open() {
            .keeper = own_keeper(),
            .receipt = store_.receipt(),
            .permit = keeper::permit_for(suite, config.token, record_of(config)),
-           .is_page = config.is_tab};
+           .is_page = config.is_tab,
+           .has_streams = config.has_streams_to_servers};
   if (told_.permit == 0)
     told_.permit = static_cast<uint64_t>(store_.seating().permit.value_or(Permit{}));
   Listener& listener = *this;

@@ -59,7 +59,12 @@ class KeeperLink final : private keeper::Client::Listener {
 
   // When the first of the servers that answer began its present run.
   Time started_at() const { return client_ ? heard_at_ - client_->view().uptime : kNever; }
-  // A lone server gives no votes just after it starts. This is true during that time.
+  // Since when the call has had no host but View::last_host and those before it, if it is lost.
+  Time watched_since() const {
+    const auto last = client_ ? client_->view().last_host : std::nullopt;
+    return last ? heard_at_ - last->watched_for : kLongAgo;
+  }
+  // A lone server may give no votes just after it starts. This is true during that time.
   bool is_about_to_vote() const;
 
   // The permit with which this peer can create a record. It is known once the link has been opened.
@@ -83,7 +88,7 @@ class KeeperLink final : private keeper::Client::Listener {
   void set_unnamed_servers(const UnnamedServers& servers) { unnamed_ = servers; }
 
   // Whether this peer, as the host, objects to a candidate that so many members support.
-  std::function<bool(const Seat& candidate, uint32_t supporters)> objects;
+  std::function<bool(const RunId& candidate, uint32_t supporters)> objects;
   std::function<Duration()> wall_clock;
 
  private:

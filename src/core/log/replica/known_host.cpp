@@ -48,7 +48,7 @@ void KnownHost::on_succession(const MemberList& voters) {
   revision_.raise();
 }
 
-void KnownHost::begin_hosting(const Seat& self, Term term) {
+void KnownHost::begin_hosting(const RunId& self, Term term) {
   is_self_ = true;
   on_begun(self, term);
   context_.driver.trace({.kind = TraceKind::kHostBegan, .term = term_});

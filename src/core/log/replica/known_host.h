@@ -37,13 +37,13 @@ class KnownHost {
   Time minority_since() const { return minority_since_; }
 
   void on_begun(MemberId member, uint32_t run, Term term);
-  void on_begun(const Seat& host, Term term) {
+  void on_begun(const RunId& host, Term term) {
     on_begun(host.member, static_cast<uint32_t>(host.boot), term);
   }
   void on_able(Time at, MemberId its_root, Position commit);
   void set_minority_since(Time since) { minority_since_ = since; }
   void on_succession(const MemberList& voters);
-  void begin_hosting(const Seat& self, Term term);
+  void begin_hosting(const RunId& self, Term term);
   void end_hosting();
 
   // Keeps the host's count of absent members, which this peer continues if it becomes the next

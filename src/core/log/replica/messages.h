@@ -28,7 +28,7 @@ enum class MessageType : uint8_t {
   kOrdersHeld,
   kSignedLine,
   kLinesHeld,
-  kWitness,
+  kTestimony,
   kDeferral,
   kCanvass,
   kHoldings,
@@ -173,8 +173,8 @@ struct Directions {
 struct TurnedAway {
   static constexpr MessageType kType = MessageType::kTurnedAway;
   Verdict why = Verdict::kAccepted;
-  Position incarnation = 0;     // the member's current incarnation
-  std::optional<Seat> for_run;  // set if the receiver should pass this on to that run
+  Position incarnation = 0;      // the member's current incarnation
+  std::optional<RunId> for_run;  // set if the receiver should pass this on to that run
   // The last applied request of the receiver's run, if the sender has seen another run replace it.
   std::optional<uint64_t> last_request;
 

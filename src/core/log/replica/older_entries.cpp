@@ -10,6 +10,8 @@ constexpr size_t kBytesInARead = 1'000'000;
 }  // namespace
 
 bool OlderEntries::load(Position after, Position through) {
+  // A read would find nothing there, and the entries would pass for lost.
+  if (store_.is_writing_older()) return false;
   const Run& run = runs_[after];
   const bool is_loaded = run.has_ended || after + run.entries.size() >= through;
   if (!is_loaded) wanted_ = after;

@@ -20,7 +20,7 @@ class Post {
     for (; copies > 0; --copies) transport_.send(to, message);
   }
   // Sends to that very run of a member, which need not be its current run.
-  void send_to_run(const Seat& run, const auto& body) {
+  void send_to_run(const RunId& run, const auto& body) {
     Message message(Channel::kLog);
     write(message, body);
     for (int copies = copies_for(run.member); copies > 0; --copies)

@@ -4,10 +4,10 @@
 
 namespace lanternhall::control {
 
-void Tally::add(const Seat& run, bool may_stand_in, bool forgetful) {
+void Tally::add(const RunId& run, bool counts_by_disk, bool forgetful) {
   if (seating_.council.contains(run)) {
     ++seated_;
-  } else if (may_stand_in && electors(seating_).contains(run.member)) {
+  } else if (counts_by_disk && electors(seating_).contains(run.member)) {
     if (!forgetful || !std::exchange(has_forgetful_, true)) ++restarted_;
   }
 }
@@ -31,7 +31,7 @@ bool Tally::elects() const {
 
 MemberList electors(const Seating& seating) {
   MemberList members;
-  for (const Seat& seat : seating.council) {
+  for (const RunId& seat : seating.council) {
     if (seat != kKeepersSeat) members.push_back(seat.member);
   }
   const MemberId third = seating.is_imported() ? seating.imported_third : seating.third.member;

@@ -14,7 +14,7 @@ class Tally {
 
   // `forgetful` says that the voter's folder is known to have lost entries. At most one such vote
   // counts.
-  void add(const Seat& run, bool may_stand_in, bool forgetful);
+  void add(const RunId& run, bool counts_by_disk, bool forgetful);
   void add_keeper();
   bool seated_majority() const { return seated_ >= majority(seating_.council); }
   bool elects() const;

@@ -57,8 +57,8 @@ bool Replica::has_kicked(MemberId member) {
          (ledger_.is_kicked(member) || member != kicked_in_doubt_);
 }
 
-Seat Replica::counted_run(MemberId elector) {
-  if (const Seat* seat = seat_of(store.council(), elector)) return *seat;
+RunId Replica::counted_run(MemberId elector) {
+  if (const RunId* seat = seat_of(store.council(), elector)) return *seat;
   if (store.seating().third.member == elector) return store.seating().third;
   const Account* account = whole_ledger().account(elector);
   return {elector, account ? account->boot : BootId{}};
@@ -72,6 +72,13 @@ Duration Replica::slowest_round_trip() const {
     if (member != id()) slowest = std::max(slowest, post.round_trip(member));
   }
   return slowest;
+}
+
+std::optional<CouncilPolicy> Replica::council_policy() const {
+  const PeerConfig& config = context.config;
+  if (store.last() == 0) return config.creates_call ? std::optional(config.council) : std::nullopt;
+  const Seating& seating = caught_up() ? ledger().seating() : store.seating();
+  return seating.is_kept() ? seating.policy : CouncilPolicy::kMembers;
 }
 
 News Replica::news() const {
@@ -96,9 +103,18 @@ Holdings Replica::holdings() const {
   return held;
 }
 
+void Replica::pass_on(Errand errand) {
+  constexpr uint64_t kMostHops = 16;
+  if (errand.hops >= kMostHops || host.age() > kHostIsGoneAfter) return;
+  Knock* knock = std::get_if<Knock>(&errand.body);
+  if (errand.hops++ == 0 && knock) knock->via = id();
+  // Only one copy is sent on, since the copies of each hop would multiply.
+  post.send(tree.parent() != kNobody ? tree.parent() : leader.id(), errand);
+}
+
 void Replica::trace_council(TraceKind kind, const Council& council, Position position) {
   MemberList voters;
-  for (const Seat& seat : council) voters.push_back(seat.member);
+  for (const RunId& seat : council) voters.push_back(seat.member);
   context.driver.trace({.kind = kind, .term = store.term(), .detail = position, .voters = voters});
 }
 
@@ -219,8 +235,8 @@ void Replica::flush_store() {
 void Replica::poll_store(Alarm& alarm) {
   context.holds_log = store.last() > 0;
   if (leader.is_heard()) whole_ledger_.reset();
-  if (ledger_.council().contains(seat())) {
-    store.set_tenants(Tenants::only(seat().boot));
+  if (ledger_.council().contains(run())) {
+    store.set_tenants(Tenants::only(run().boot));
   } else if (leader.id() != kNobody || (store.durable() == 0 && store.last() > 0)) {
     // The first write to a new folder names this run, so that taking a seat later needs no further
     // write.

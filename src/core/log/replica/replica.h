@@ -38,7 +38,11 @@ class Replica {
            1min * client->view().minutes_ahead;
   }
   MemberId id() const { return transport.self().id; }
-  Seat seat() const { return {id(), transport.self().boot}; }
+  RunId run() const { return {id(), transport.self().boot}; }
+
+  bool caught_up() const { return attendance.has_caught_up(); }
+  // Nothing while this peer has no log.
+  std::optional<CouncilPolicy> council_policy() const;
 
   Position commit() const { return commit_; }
   // No entry up to this position may be replaced. After a restart it can be ahead of commit().
@@ -57,7 +61,7 @@ class Replica {
   bool has_kicked(MemberId member);
   // The run that holds an elector's seat. For the third member of an imported pair, it is the run
   // that joined last.
-  Seat counted_run(MemberId elector);
+  RunId counted_run(MemberId elector);
   // Until its removal is committed, a voter may still be needed in an election.
   bool has_seat(MemberId member) const {
     return seat_of(store.council(), member) || seat_of(ledger_.council(), member);
@@ -72,7 +76,9 @@ class Replica {
   Duration slowest_round_trip() const;
   News news() const;
   Holdings holdings() const;
-  Errand errand(const auto& body) const { return {seat(), transport.self().key, 0, body}; }
+  Errand errand(const auto& body) const { return {run(), transport.self().key, 0, body}; }
+  // Sends the errand one hop nearer to the host. May be called only while this peer does not lead.
+  void pass_on(Errand errand);
   void trace_council(TraceKind kind, const Council& council, Position position);
 
   // Stores packed entries that follow the entry at `after`, which the log must hold. Returns the
@@ -105,7 +111,7 @@ class Replica {
   Outcome apply(const Entry& entry);
   // For a ledger that has applied nothing. False, with no change, if the snapshot is malformed.
   bool restore(const StoredSnapshot& snapshot);
-  void take_tenancy() { store.set_tenants(store.tenants().with(seat().boot)); }
+  void take_tenancy() { store.set_tenants(store.tenants().with(run().boot)); }
   void poll_store(Alarm& alarm);
   void flush_store();
 
@@ -118,6 +124,7 @@ class Replica {
   const Time started;
   Revision revision;
   LogStore store;
+  const LogEnd held_at_start = store.end();
   OlderEntries older_entries{store};
   Snapshots snapshots{store, ledger_};
   Attendance attendance{context, store, revision};

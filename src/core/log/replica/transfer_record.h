@@ -58,7 +58,7 @@ class TransferRecord {
   }
   void on_applied(const Entry& record) {
     if (worn_ == TransferTicket{record.author, record.number}) worn_.reset();
-    if (record.author == replica_.seat() && !record.targets.empty())
+    if (record.author == replica_.run() && !record.targets.empty())
       done_ = std::max(done_, record.number);
   }
 

@@ -67,13 +67,13 @@ KeeperSeat::Wish KeeperSeat::wish() const {
   const keeper::View& view = client_.view();
   const Office office = client_.office();
   if (store.is_kept()) {
-    if (office == Office::kUnseated) return Wish::kStepDown;
+    if (office == Office::kDeposed) return Wish::kStepDown;
     return client_.is_outbid() ? Wish::kStandAgain : Wish::kNone;
   }
   if (view.status != keeper::AccessStatus::kAdmitted) return Wish::kNone;
   if (start_of(view.history) > start_of(store.history())) return Wish::kStepDown;
   const bool has_no_vote =
-      office == Office::kNone || office == Office::kRefused || office == Office::kUnseated;
+      office == Office::kNone || office == Office::kRefused || office == Office::kDeposed;
   const bool is_outbid = has_no_vote ? view.newest.term >= store.term() : client_.is_outbid();
   return is_outbid ? Wish::kStandAgain : Wish::kNone;
 }

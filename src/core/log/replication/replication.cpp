@@ -104,7 +104,7 @@ Progress* Replication::find_run(const Contact& contact) {
 }
 
 void Replication::turn_to_run(Progress& member, BootId boot) {
-  const Seat run{member.run.member, boot};
+  const RunId run{member.run.member, boot};
   const Time now = replica_.now();
   member = {.run = run,
             .resume_after = replica_.commit(),
@@ -126,7 +126,7 @@ void Replication::update_members() {
     if (account && ledger.replaced(member.run)) turn_to_run(member, account->boot);
     if (ledger.present(member.run)) member.admitted_run_missed_since = kNever;
   }
-  const auto include = [&](const Seat& run, Position resume_after) {
+  const auto include = [&](const RunId& run, Position resume_after) {
     if (run.member == replica_.id() || run.member == kKeeperId || find(run.member)) return;
     const Account* account = ledger.account(run.member);
     const bool is_inherited = account && account->incarnation < first_position_;
@@ -137,7 +137,7 @@ void Replication::update_members() {
                         .urgent = true});
     index_.extend(members_, id_of);
   };
-  for (const Seat& seat : council) {
+  for (const RunId& seat : council) {
     include(seat, replica_.commit());
     if (Progress* voter = find(seat.member)) set_close(*voter, true);
   }
@@ -188,7 +188,7 @@ void Replication::append(Entry entry) {
   LogStore& store = replica_.store;
   if (entry.kind == EntryKind::kCouncil) {
     entry.rules = std::max(entry.rules, rules_of(Release{}));
-    entry.seating.tag = tag_of(term_, replica_.seat().boot);
+    entry.seating.tag = tag_of(term_, replica_.run().boot);
   } else {
     const bool outdates_grants = entry.kind == EntryKind::kDemote;
     entry.time_ms = (outdates_grants ? replica_.date_for_grants() : replica_.wall_clock()) / 1ms;
@@ -205,7 +205,7 @@ void Replication::append(Entry entry) {
     update_members();
   }
   note_what_waits_for_the_disk();
-  for (const Seat& seat : store.council()) {
+  for (const RunId& seat : store.council()) {
     if (Progress* voter = find(seat.member)) prod(*voter);
   }
   if (store.is_kept()) forewarn_deputies();
@@ -244,9 +244,9 @@ void Replication::forewarn_deputies() {
 void Replication::note_what_waits_for_the_disk() {
   const LogStore& store = replica_.store;
   if (store.council_position() <= replica_.ledger().applied()) return;
-  for (const Seat& seat : replica_.ledger().council()) {
+  for (const RunId& seat : replica_.ledger().council()) {
     Progress* voter = find(seat.member);
-    if (voter && !seat_of(store.council(), seat.member)) voter->unseated_through = store.last();
+    if (voter && !seat_of(store.council(), seat.member)) voter->deposed_through = store.last();
   }
 }
 
@@ -261,11 +261,11 @@ Progress Replication::keepers_progress() const {
 template <class T>
 T Replication::reached_by_majority(T own, const auto& field, T nothing,
                                    const Progress& keeper) const {
-  return replica_.store.seating().reached([&](const Seat& seat) -> T {
+  return replica_.store.seating().reached([&](const RunId& seat) -> T {
     if (seat == kKeepersSeat) return std::invoke(field, keeper);
     const Progress* voter = find(seat.member);
     if (voter && voter->run == seat) return std::invoke(field, *voter);
-    return seat == replica_.seat() ? own : nothing;
+    return seat == replica_.run() ? own : nothing;
   });
 }
 
@@ -367,7 +367,7 @@ Position Replication::sendable_through(const Progress& member) const {
   const LogStore& store = replica_.store;
   if (store.council().contains(member.run)) {
     const Position safe = std::max(store.durable(), replica_.commit());
-    return safe < member.unseated_through ? safe : store.last();
+    return safe < member.deposed_through ? safe : store.last();
   }
   return std::max(replica_.commit(), member.forewarned_through);
 }
@@ -391,7 +391,7 @@ void Replication::poll(Alarm& alarm) {
   if (is_end_in_doubt()) replica_.store.hold_back_uncommitted();
   const Position was_durable = std::exchange(durable_at_last_poll_, replica_.store.durable());
   for (Progress& member : members_) {
-    const bool waited = was_durable < member.unseated_through;
+    const bool waited = was_durable < member.deposed_through;
     if (waited && was_durable < durable_at_last_poll_ && member.close &&
         member.sent_through < sendable_through(member)) {
       prod(member);

@@ -13,14 +13,14 @@ inline constexpr Duration kExpireAfter = 30s;
 
 // What the leader knows of one run of another member.
 struct Progress {
-  Seat run;
+  RunId run;
   Position resume_after = 0;  // a guess until `matched` has reached it
   Position matched = 0;
   Position stored = 0;
   Position commit = 0;
   Position sent_through = 0;
   // The last entry that was made before the removal of its seat was committed.
-  Position unseated_through = 0;
+  Position deposed_through = 0;
   Position forewarned_through = 0;  // the last order that it is sent ahead of its commit
   uint64_t notice = 0;
 
@@ -143,7 +143,7 @@ class Replication {
   uint64_t notice_ = 0;
   uint64_t newest_heir_notice_ = 0;
   // The exact run, since a later one would not know of the transfer.
-  std::optional<Seat> taking_over_;
+  std::optional<RunId> taking_over_;
 };
 
 }  // namespace lanternhall::control

@@ -188,7 +188,7 @@ struct Rejoin {
 struct Entry {
   EntryKind kind = EntryKind::kCouncil;
   Seating seating;        // in kSetCouncil, only its policy is used
-  Seat author;            // in an entry that the host makes, the member that it is about
+  RunId author;           // in an entry that the host makes, the member that it is about
   uint64_t number = 0;    // for kJoin and kExpire, the incarnation that it ends
   std::string_view name;  // the newcomer's, or the target's
   std::string_view text;

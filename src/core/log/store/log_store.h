@@ -120,6 +120,8 @@ class LogStore {
   bool takes_older() const;
   // Stores packed entries that begin after `after` and end at oldest().
   void add_older(Position after, ByteView entries);
+  // Some of those count toward oldest(), but cannot be read from the disk yet.
+  bool is_writing_older() const { return !older_.empty(); }
 
   // Takes the entries after kept() and the last council entry off the disk, and writes no more of
   // them until the whole log is committed. A crash then leaves no event in doubt.

@@ -11,21 +11,21 @@ namespace lanternhall::control {
 
 // Five voters, and one more while a seat changes hands.
 inline constexpr size_t kMaxSeats = 6;
-using Council = ShortList<Seat, kMaxSeats>;
+using Council = ShortList<RunId, kMaxSeats>;
 using MemberList = ShortList<MemberId, kMaxSeats>;
 
-inline constexpr Seat kKeepersSeat{kKeeperId, BootId{}};
+inline constexpr RunId kKeepersSeat{kKeeperId, BootId{}};
 // Stands for the keeper's key until a keeper has accepted the call.
 inline constexpr PublicKey kAnyKeeper{};
 
 inline size_t majority(const Council& council) { return council.size() / 2 + 1; }
 
-inline const Seat* seat_of(const Council& council, MemberId member) {
-  const Seat* seat = std::ranges::find(council, member, &Seat::member);
+inline const RunId* seat_of(const Council& council, MemberId member) {
+  const RunId* seat = std::ranges::find(council, member, &RunId::member);
   return seat == council.end() ? nullptr : seat;
 }
 
-inline Council with(Council council, const Seat& seat) {
+inline Council with(Council council, const RunId& seat) {
   council.push_back(seat);
   return council;
 }
@@ -53,7 +53,7 @@ struct Seating {
       CouncilPolicy::kMembers;  // after the first entry, only an order changes it
   // In a council of two, the run that was dropped from it. A council goes from three members to two
   // and the keeper in this way only while neither that run nor the keeper answers.
-  Seat third;
+  RunId third;
   // Releases up to 0.4 stored only the council and this field, which is the member of `third` or
   // nobody.
   MemberId imported_third = kKeeperId;
@@ -81,7 +81,7 @@ struct Seating {
   auto reached(const auto& value_of_seat) const {
     if (is_ceded) return value_of_seat(kKeepersSeat);
     ShortList<decltype(value_of_seat(kKeepersSeat)), kMaxSeats> values;
-    for (const Seat& seat : council) values.push_back(value_of_seat(seat));
+    for (const RunId& seat : council) values.push_back(value_of_seat(seat));
     std::ranges::partial_sort(values, values.end(), std::greater{});
     const auto value = values[majority(council) - 1];
     return is_joint ? std::min(value, value_of_seat(kKeepersSeat)) : value;

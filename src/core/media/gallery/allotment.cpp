@@ -119,7 +119,7 @@ class Filling {
   Time now_;
   std::span<const Source> sources_;
   Allowance shared_;
-  size_t first_camera_;  // stands in for a talker where nobody's audio tells
+  size_t first_camera_;  // is taken for the talker where nobody's audio tells
   uint32_t used_kbps_ = 0;
   uint32_t essential_kbps_ = 0;
 };

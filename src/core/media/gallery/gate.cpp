@@ -32,23 +32,23 @@ void Gate::plan(Time now, const SourceId& source, Plan plan) {
 void Gate::close_replaced(Time now, Entry& entry) {
   const Plan& plan = entry.plan;
   if (plan.paused && plan.lanes != 0) {
-    entry.standing_in_since = kNever;
+    entry.substituting_since = kNever;
     return;
   }
   const Lanes waiting = plan.lanes & kBaseLanes & ~entry.flowing;
-  Lanes stand_ins = 0;
+  Lanes substitutes = 0;
   for (size_t size = 0; size < kMaxLayers && plan.lanes != 0; ++size) {
     const Lanes base = bit_of(base_lane(size));
     const bool needed = waiting != 0 || (plan.kept & base) != 0;
-    if (needed && (entry.flowing & ~plan.lanes & base) != 0) stand_ins |= lanes_of_size(size);
+    if (needed && (entry.flowing & ~plan.lanes & base) != 0) substitutes |= lanes_of_size(size);
   }
-  const Lanes dearer = stand_ins & lanes_above(plan.lanes);
-  entry.standing_in_since = dearer != 0 ? std::min(entry.standing_in_since, now) : kNever;
+  const Lanes dearer = substitutes & lanes_above(plan.lanes);
+  entry.substituting_since = dearer != 0 ? std::min(entry.substituting_since, now) : kNever;
   if (dearer != 0 && plan.squeezed) {
-    const bool waits = !plan.overfull && now - entry.standing_in_since < kLongestSqueeze;
-    stand_ins &= waits ? kBaseLanes : ~dearer;
+    const bool waits = !plan.overfull && now - entry.substituting_since < kLongestSqueeze;
+    substitutes &= waits ? kBaseLanes : ~dearer;
   }
-  entry.flowing &= plan.lanes | stand_ins;
+  entry.flowing &= plan.lanes | substitutes;
 }
 
 void Gate::sweep(Time now) {
@@ -83,9 +83,9 @@ bool Gate::opens(Time now, const Stream& stream, const Stream::Slot& slot) {
   }
   const bool replaces = replaces_stalled(now, *known, name, slot);
   if (replaces) known->flowing = 0;
-  const bool stands_in =
+  const bool substitutes =
       replaces || (known->plan.lanes != 0 && known->flowing == 0 && begins_smallest(name, slot));
-  if ((known->plan.lanes & lane) == 0 && !stands_in) return false;
+  if ((known->plan.lanes & lane) == 0 && !substitutes) return false;
   const bool needs_keyframe =
       slot.mark.layered() && !is_droppable(name.lane) && (known->plan.at_once & lane) == 0;
   if (needs_keyframe ? !slot.mark.starts_keyframe()

@@ -51,7 +51,7 @@ class Gate {
     Lanes flowing = 0;
     Time planned_at;
     Time passed_at = kLongAgo;  // when its last packet passed
-    Time standing_in_since = kNever;
+    Time substituting_since = kNever;
     Time next_ask = kLongAgo;
     std::array<Passage, kLanes> passages{};
   };

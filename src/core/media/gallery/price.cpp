@@ -12,7 +12,7 @@ constexpr uint32_t kShallowDepth = 3;
 constexpr uint32_t kNoTree = UINT32_MAX;
 constexpr double kDearestKbps = 100'000;
 constexpr double kPrecision = 1.05;
-// No plan seats everyone ideally, and a relay's death must leave room for its children.
+// No plan places everyone ideally, and a relay's death must leave room for its children.
 constexpr double kSpare = 1.15;
 constexpr uint32_t kModestTiles = 5;
 // The call's rate follows a view only in steps.
@@ -24,12 +24,12 @@ constexpr Duration kLongestJourney = 330ms;
 // The depth of the tree that has the strongest members nearest the root.
 uint32_t least_depth(const Profile& root, std::span<const Profile> strongest_first,
                      const auto& places) {
-  size_t seated = 0;
+  size_t placed = 0;
   uint32_t depth = 0;
-  for (size_t free = places(root); seated < strongest_first.size(); ++depth) {
+  for (size_t free = places(root); placed < strongest_first.size(); ++depth) {
     if (free == 0) return kNoTree;
-    const size_t end = std::min(seated + free, strongest_first.size());
-    for (free = 0; seated < end; ++seated) free += places(strongest_first[seated]);
+    const size_t end = std::min(placed + free, strongest_first.size());
+    for (free = 0; placed < end; ++placed) free += places(strongest_first[placed]);
   }
   return depth;
 }
@@ -117,7 +117,7 @@ uint32_t affordable_kbps(const Contact& root, std::span<const Contact> others, u
   const uint32_t depth = std::max(depth_at(low), layered ? playable_depth(others) : kShallowDepth);
   for (double high = kDearestKbps; depth != kNoTree && high > low * kPrecision;) {
     const double middle = std::sqrt(low * high);
-    // Where video is layered, an orphan can always be seated with less.
+    // Where video is layered, an orphan can always be placed with less.
     (depth_at(layered ? middle : middle * kSpare) <= depth ? low : high) = middle;
   }
   return static_cast<uint32_t>(low);

@@ -41,6 +41,15 @@ constexpr size_t kMaxRepeatedAudioBytes = 400;
 // Under bursts of loss, each audio packet is sent again with the packets that come 1, 2, 4, 7 and
 // 10 places later.
 constexpr uint16_t kRidesUnderBursts = 0b10'0100'1011;
+// A thin link has room for only one of those.
+constexpr uint16_t kRideUnderBurstsIfThin = 0b1000;
+// Light loss comes in bursts of some 20 ms, which often take the next packet too. So the copies
+// keep their distance. These are the places for up to four copies.
+constexpr std::array<uint16_t, 5> kRidesUnderLightLoss{0, 0b100, 0b1001, 0b1'0101, 0b10'1011};
+// A tile that waits for a resend is hardly noticed, so its redundancy costs this many times more.
+constexpr float kTileScarcity = 4;
+// Among hops that wait for one uplink, a tile's frame counts as due this much later.
+constexpr Duration kTileYields = kPlayable;
 
 uint32_t bit(uint8_t index) { return uint32_t{1} << index; }
 uint8_t lowest(uint32_t bits) { return static_cast<uint8_t>(std::countr_zero(bits)); }
@@ -89,8 +98,8 @@ std::optional<HopSender::BlockId> HopSender::admit(Stream& stream, const Stream:
 
 void HopSender::offer(Stream& stream, const Stream::Slot& slot, uint8_t group_size,
                       Scarcity scarcity) {
-  const bool is_tile = stream.is_layered() && stream.name().track == VideoTrack::kCamera;
-  if (stream.is_video() ? !is_tile : is_talk(slot.audio_level)) urgent_at_ = context_.now;
+  const bool has_sizes = stream.is_layered() && stream.name().track == VideoTrack::kCamera;
+  if (stream.is_video() ? !has_sizes : is_talk(slot.audio_level)) urgent_at_ = context_.now;
   if (!stream.is_video() && is_talk(slot.audio_level)) sounded_at_ = context_.now;
   const bool echo = stream.name().speaker == to_;
   const bool framed = context_.now - stream.last_frame_end() < kLongestFrame;
@@ -110,7 +119,9 @@ void HopSender::offer(Stream& stream, const Stream::Slot& slot, uint8_t group_si
   if (!stream.is_video()) return protect_audio(*id, scarcity);
   if (echo) return;
   if (path_.audience().listeners >= kListenersWorthACopy && plan_second_try(*id, scarcity)) return;
-  enqueue_spare(*id, spare_for(block, block.needed(), scarcity), block.missing, priority);
+  // A frame that is offered again may already have more parity at the receiver than it needs.
+  if (const int needed = block.needed(); needed > 0)
+    enqueue_spare(*id, spare_for(block, needed, scarcity), block.missing, priority);
 }
 
 void HopSender::credit(Stream& stream, const Stream::Slot& slot) {
@@ -124,8 +135,18 @@ void HopSender::credit(Stream& stream, const Stream::Slot& slot) {
 void HopSender::enqueue(BlockId id, uint8_t part, Priority priority, uint16_t bytes) {
   if (queue(priority).size() == kMaxWaiting) discard_first(priority);
   queue(priority).push({id, part, bytes});
+  if (priority != Priority::kAudio && !blocks_[id].stream->is_tile) pass_tiles(queue(priority));
   if (priority == Priority::kVideo) fresh_bytes_waiting_ += bytes;
   ++blocks_[id].underway;
+}
+
+// When the uplink is full, as after a change of root, the talker's picture does not wait for tiles.
+void HopSender::pass_tiles(Ring<Job>& jobs) {
+  for (auto at = jobs.end() - 1; at != jobs.first(); --at) {
+    const Block* ahead = block_of(jobs[at - 1]);
+    if (ahead != nullptr && !ahead->stream->is_tile) return;
+    std::swap(jobs[at - 1], jobs[at]);
+  }
 }
 
 HopSender::Job HopSender::take_first(Priority priority) {
@@ -154,6 +175,7 @@ uint32_t HopSender::spare_for(const Block& block, uint32_t needed, Scarcity scar
   if (path_.bursty() && !block.keyframe && !block.damaged) return 0;
   Odds odds = path_.picture_odds(now, block.born);
   odds.scarcity = block.keyframe || block.damaged ? scarcity.vital : scarcity.video;
+  if (block.stream->is_tile) odds.scarcity *= kTileScarcity;
   // A keyframe is slow even without a resend, and often ends a wait. The backlog that makes
   // datagrams dear is what it overtakes.
   if (block.keyframe && !path_.bursty() && !is_thin(scarcity) && std::isfinite(odds.scarcity)) {
@@ -316,7 +338,12 @@ void HopSender::protect_audio(BlockId id, Scarcity scarcity) {
     plan_copies(id, 1, kCopyAfter);
     --spare;
   }
-  block.rides = path_.bursty() ? kRidesUnderBursts : bit(spare) - 1;
+  if (path_.bursty()) {
+    block.rides = is_thin(scarcity) ? kRideUnderBurstsIfThin : kRidesUnderBursts;
+  } else {
+    const bool spreads = !lossy && spare < kRidesUnderLightLoss.size();
+    block.rides = spreads ? kRidesUnderLightLoss[spare] : bit(spare) - 1;
+  }
 }
 
 void HopSender::plan_copies(BlockId id, uint32_t count, Duration spacing) {
@@ -372,7 +399,11 @@ Time HopSender::first_due(Priority priority) const {
   if (priority == Priority::kLate) return late_sent_at_;
   const BlockId id = queue(priority).front().block;
   if (!blocks_.contains(id)) return kLongAgo;
-  return blocks_[id].born + kPlayable - path_.one_way() - path_.audience().reach;
+  return due(blocks_[id]) + (blocks_[id].stream->is_tile ? kTileYields : Duration{});
+}
+
+Time HopSender::due(const Block& block) const {
+  return block.born + kPlayable - path_.one_way() - path_.audience().reach;
 }
 
 // A late packet still frees every frame that waits for it, unless a keyframe has done that.
@@ -438,8 +469,7 @@ Time HopSender::lingers_until(bool awaits_sound) const {
   const bool is_small = first.stream->is_layered() && size_of(first.stream->name().lane) == 0;
   if (!awaits_sound || !is_small || first.keyframe) return until;
   const Time next_sound = std::min(sounded_at_, first.opened) + kNextSoundWithin;
-  return next_sound + kTimeToSpare < first_due(Priority::kVideo) ? std::max(until, next_sound)
-                                                                 : until;
+  return next_sound + kTimeToSpare < due(first) ? std::max(until, next_sound) : until;
 }
 
 void HopSender::write_header(uint8_t status, Writer& out) {
@@ -488,20 +518,19 @@ void HopSender::write_job(const Job& job, Writer& out) {
   Block& block = blocks_[job.block];
   const Stream& stream = *block.stream;
   // Ages travel whole, so that everyone below knows how late its media really is.
-  const Time arrival = context_.now + path_.one_way() + stream.forgiven(block.base);
+  const Time as_of = context_.now + stream.forgiven(block.base);
   if (block.echo) {
-    write_echo(out, stream.name(), block.base, stream.time_to_root);
+    write_echo(out, stream.name(), block.base);
   } else if (job.part == kParityPart) {
     const Parity parity{block.base, block.born, block.size,
                         static_cast<uint8_t>(block.rows_sent++ % kParityRows)};
-    append_parity(out, stream, parity, arrival);
+    append_parity(out, stream, parity, as_of);
   } else if (const std::optional<Packet> packet = stream.packet(block.base + job.part)) {
     if (needs_mute_ack(stream)) write_mute_ack(out, stream.mute_ack);
     const size_t used = out.size() + kMostEntryBytes + packet->payload.size();
     const size_t room = path_.message_bytes() - std::min(path_.message_bytes(), used);
     write_packet(out, stream.name(), *packet,
-                 stream.is_video() ? EarlierPackets{} : pick_earlier_audio(job.block, room),
-                 arrival, stream.time_to_root);
+                 stream.is_video() ? EarlierPackets{} : pick_earlier_audio(job.block, room), as_of);
   }
 }
 

@@ -54,7 +54,7 @@ class HopSender {
   // The bytes of first transmissions that are waiting, after dropping those at the front that are
   // no longer worth sending.
   uint32_t vetted_bytes_waiting();
-  // When the first waiting datagram must leave in order to reach the farthest listener in time.
+  // The first waiting datagram's turn among all hops: when it is due, or later for a tile.
   // That time also identifies its group, so that a group can be sent back to back.
   Time first_due(Priority priority) const;
   // Drops or demotes the first waiting datagram if it is no longer worth its place.
@@ -148,6 +148,8 @@ class HopSender {
   // Adds the packet to its group's block. Nothing if it has been offered before.
   std::optional<BlockId> admit(Stream& stream, const Stream::Slot& slot, uint8_t index, bool echo);
   void enqueue(BlockId id, uint8_t part, Priority priority, uint16_t bytes = 0);
+  // Moves the last job ahead of the tiles that wait before it.
+  void pass_tiles(Ring<Job>& jobs);
   Job take_first(Priority priority);
   void enqueue_spare(BlockId id, uint32_t count, uint32_t choices, Priority priority);
   uint32_t spare_for(const Block& block, uint32_t needed, Scarcity scarcity) const;
@@ -169,6 +171,8 @@ class HopSender {
   void write_job(const Job& job, Writer& out);
   void note_carried(const Job& job);
   EarlierPackets pick_earlier_audio(BlockId carrier, size_t room);
+  // When it must leave in order to reach the farthest listener in time.
+  Time due(const Block& block) const;
   Duration lifetime(const Block& block) const;
 
   Context& context_;

@@ -90,13 +90,13 @@ class Stream {
   void outline(Footprint& footprint) const;
 
   bool silenced = false;
+  bool is_tile = false;  // a layered camera that is neither on the stage nor pinned
   Succession succession = Succession::kUnknown;
   uint64_t last_mute = 0;         // the log position of this run's last mute
   MuteAck mute_ack;               // the latest
   Number withdrawn_end = 0;       // no newcomer is started on anything before it
   bool passed_up = false;         // this peer takes it to the root: its own, or a child's
   Time relayed_up_at = kLongAgo;  // when a member other than its speaker last uploaded it here
-  Duration time_to_root{};        // of its newest audio
   Time last_audible = kLongAgo;
   Time last_talked = kLongAgo;
   Number played_end = 0;  // in a layered base lane, nothing before this is delivered again

@@ -8,9 +8,6 @@ namespace {
 constexpr Duration kShortUnit = 4ms;
 constexpr Number kMaxNumber = Number{1} << 56;
 constexpr uint8_t kMuteAckTag = 0x80;  // no name begins with it
-// Audio has no track or lane, so those bits of its tag hold its time to the root.
-constexpr Duration kTimeToRootUnit = 100ms;
-constexpr uint8_t kTimeToRootBits = 0b11110;
 
 // Up to a second, in one byte.
 void write_short(Writer& out, Duration duration) {
@@ -21,13 +18,8 @@ void write_short(Writer& out, Duration duration) {
 Duration read_short(Reader& in) { return in.fixed<uint8_t>() * kShortUnit; }
 
 // The kind, track and lane share a byte with what the name introduces.
-void write_tagged_name(Writer& out, EntryType type, const StreamName& stream,
-                       Duration time_to_root = {}) {
-  const int64_t units = (time_to_root + kTimeToRootUnit / 2) / kTimeToRootUnit;
-  const int64_t tag = stream.kind == MediaKind::kAudio
-                          ? std::clamp<int64_t>(2 * units, 0, kTimeToRootBits)
-                          : stream_tag(stream);
-  out.fixed(static_cast<uint8_t>(static_cast<int>(type) << kStreamTagBits | tag));
+void write_tagged_name(Writer& out, EntryType type, const StreamName& stream) {
+  out.fixed(static_cast<uint8_t>(static_cast<int>(type) << kStreamTagBits | stream_tag(stream)));
   out.fixed(stream.speaker);
   out.fixed(stream.run);
 }
@@ -39,8 +31,8 @@ EntryType read_tagged_name(uint8_t tag, Reader& in, StreamName& stream) {
   return static_cast<EntryType>(tag >> kStreamTagBits);
 }
 
-void write_details(Writer& out, MediaKind kind, const Packet& packet, Time arrival) {
-  write_short(out, arrival - packet.born);
+void write_details(Writer& out, MediaKind kind, const Packet& packet, Time as_of) {
+  write_short(out, as_of - packet.born);
   if (kind == MediaKind::kAudio) {
     out.fixed(packet.audio_level);
   } else {
@@ -48,8 +40,8 @@ void write_details(Writer& out, MediaKind kind, const Packet& packet, Time arriv
   }
 }
 
-Packet read_details(Reader& in, MediaKind kind, Number number, Time arrival) {
-  Packet packet{.number = number, .born = arrival - read_short(in), .mark = kAudioMark};
+Packet read_details(Reader& in, MediaKind kind, Number number, Time as_of) {
+  Packet packet{.number = number, .born = as_of - read_short(in), .mark = kAudioMark};
   if (kind == MediaKind::kAudio) {
     packet.audio_level = in.fixed<uint8_t>();
   } else {
@@ -59,19 +51,19 @@ Packet read_details(Reader& in, MediaKind kind, Number number, Time arrival) {
   return packet;
 }
 
-void read_earlier(Reader& in, Entry& entry, Number number, Time arrival) {
+void read_earlier(Reader& in, Entry& entry, Number number, Time as_of) {
   for (uint64_t left = in.varint_up_to(kMostEarlier); left > 0; --left) {
     const auto back = in.fixed<uint8_t>();
-    Packet packet = read_details(in, entry.stream.kind, number - back, arrival);
+    Packet packet = read_details(in, entry.stream.kind, number - back, as_of);
     packet.payload = in.blob();
     if (back > number || packet.payload.size() > kMaxPayloadBytes) in.fail();
     entry.earlier.push_back(packet);
   }
 }
 
-Parity read_parity(Reader& in, Number base, Time arrival) {
+Parity read_parity(Reader& in, Number base, Time as_of) {
   const Parity parity{.base = base,
-                      .born = arrival - read_short(in),
+                      .born = as_of - read_short(in),
                       .group_size = in.fixed<uint8_t>(),
                       .row = in.fixed<uint8_t>(),
                       .symbol = in.rest()};
@@ -97,17 +89,17 @@ StreamName read_stream_name(Reader& in) {
 Number read_number(Reader& in) { return in.varint_up_to(kMaxNumber); }
 
 void write_packet(Writer& out, const StreamName& stream, const Packet& packet,
-                  const EarlierPackets& earlier, Time arrival, Duration time_to_root) {
+                  const EarlierPackets& earlier, Time as_of) {
   write_tagged_name(out, earlier.empty() ? EntryType::kPacket : EntryType::kPacketWithEarlier,
-                    stream, time_to_root);
+                    stream);
   out.varint(packet.number);
   if (!earlier.empty()) out.varint(earlier.size());
   for (const Packet& repeated : earlier) {
     out.fixed(static_cast<uint8_t>(packet.number - repeated.number));
-    write_details(out, stream.kind, repeated, arrival);
+    write_details(out, stream.kind, repeated, as_of);
     out.blob(repeated.payload);
   }
-  write_details(out, stream.kind, packet, arrival);
+  write_details(out, stream.kind, packet, as_of);
   out.blob(packet.payload);
 }
 
@@ -117,43 +109,38 @@ void write_mute_ack(Writer& out, const MuteAck& mute_ack) {
   out.varint(mute_ack.first);
 }
 
-void write_parity_header(Writer& out, const StreamName& stream, const Parity& parity,
-                         Time arrival) {
+void write_parity_header(Writer& out, const StreamName& stream, const Parity& parity, Time as_of) {
   write_tagged_name(out, EntryType::kParity, stream);
   out.varint(parity.base);
-  write_short(out, arrival - parity.born);
+  write_short(out, as_of - parity.born);
   out.fixed(parity.group_size);
   out.fixed(parity.row);
 }
 
-void write_echo(Writer& out, const StreamName& stream, Number number, Duration time_to_root) {
-  write_tagged_name(out, EntryType::kEcho, stream, time_to_root);
+void write_echo(Writer& out, const StreamName& stream, Number number) {
+  write_tagged_name(out, EntryType::kEcho, stream);
   out.varint(number);
 }
 
-Entry read_entry(Reader& in, Time arrival) {
+Entry read_entry(Reader& in, Time as_of) {
   Entry entry;
   if (Reader(in).fixed<uint8_t>() == kMuteAckTag) {
     in.fixed<uint8_t>();
     entry.mute_ack = {in.varint(), read_number(in)};
   }
-  const auto tag = in.fixed<uint8_t>();
-  const bool is_audio = static_cast<MediaKind>(tag & 1) == MediaKind::kAudio;
-  const uint8_t time_bits = is_audio ? tag & kTimeToRootBits : 0;
-  entry.time_to_root = time_bits / 2 * kTimeToRootUnit;
-  entry.type = read_tagged_name(tag - time_bits, in, entry.stream);
+  entry.type = read_tagged_name(in.fixed<uint8_t>(), in, entry.stream);
   const Number number = read_number(in);
   switch (entry.type) {
     case EntryType::kPacketWithEarlier:
-      read_earlier(in, entry, number, arrival);
+      read_earlier(in, entry, number, as_of);
       [[fallthrough]];
     case EntryType::kPacket:
-      entry.packet = read_details(in, entry.stream.kind, number, arrival);
+      entry.packet = read_details(in, entry.stream.kind, number, as_of);
       entry.packet.payload = in.blob();
       if (entry.packet.payload.size() > kMaxPayloadBytes) in.fail();
       break;
     case EntryType::kParity:
-      entry.parity = read_parity(in, number, arrival);
+      entry.parity = read_parity(in, number, as_of);
       if (entry.stream.kind != MediaKind::kVideo) in.fail();
       break;
     case EntryType::kEcho:

@@ -67,19 +67,18 @@ struct Entry {
   EarlierPackets earlier;
   Parity parity;
   MuteAck mute_ack;
-  Duration time_to_root{};  // of audio
 };
 
-// Packets carry ages instead of times. A writer passes the expected time of arrival, and a reader
-// the actual one.
+// Packets carry ages instead of times. The writer and the reader each pass, on their own clock, the
+// moment at which those ages hold.
 void write_packet(Writer& out, const StreamName& stream, const Packet& packet,
-                  const EarlierPackets& earlier, Time arrival, Duration time_to_root = {});
+                  const EarlierPackets& earlier, Time as_of);
 // It belongs to the packet that the caller writes next.
 void write_mute_ack(Writer& out, const MuteAck& mute_ack);
 // The caller appends the symbol.
-void write_parity_header(Writer& out, const StreamName& stream, const Parity& parity, Time arrival);
-void write_echo(Writer& out, const StreamName& stream, Number number, Duration time_to_root = {});
-Entry read_entry(Reader& in, Time arrival);
+void write_parity_header(Writer& out, const StreamName& stream, const Parity& parity, Time as_of);
+void write_echo(Writer& out, const StreamName& stream, Number number);
+Entry read_entry(Reader& in, Time as_of);
 
 void write_stream_name(Writer& out, const StreamName& stream);
 StreamName read_stream_name(Reader& in);

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "core/log/replica/access_list.h"
 #include "core/membership/targets.h"
 
 namespace lanternhall::control {
@@ -32,7 +31,7 @@ constexpr double kCreditForOrders = 32 * kEntriesBudget;
 }  // namespace
 
 uint64_t Admission::next_request(const Account& author) const {
-  const Seat run{author.member.id, author.boot};
+  const RunId run{author.member.id, author.boot};
   uint64_t next = author.last_request + 1;
   replica_.any_uncommitted([&](const Entry& entry) {
     const bool counts = is_request(entry.kind) && !is_order(entry.kind) && entry.author == run;
@@ -77,10 +76,10 @@ bool Admission::take_carried(Entry order) {
 }
 
 bool Admission::on_submit(const Contact& from, const Submit& submit) {
-  const Seat run{from.id, from.boot};
+  const RunId run{from.id, from.boot};
   // Chat is judged where it is applied, so it can go to the keeper with the term's first entry.
   const bool only_chat = !replication_.established();
-  if (only_chat && !(replica_.store.is_kept() && replica_.ledger().present(replica_.seat()) &&
+  if (only_chat && !(replica_.store.is_kept() && replica_.ledger().present(replica_.run()) &&
                      replica_.ledger().present(run))) {
     return true;
   }
@@ -135,7 +134,6 @@ bool Admission::clear_the_way(const Entry& request) {
   if (!replica_.ledger().in_session()) {
     return replica_.attendance.is_leaving() && replica_.whole_ledger().sitting() == Sitting::kEnded;
   }
-  if (may_be_reopened_unseen()) return false;
   if (request.kind != EntryKind::kKick && request.kind != EntryKind::kReplaceInvite) return true;
   // A kick or a new link waits until the roster is settled, since a kicked member must get no new
   // secret and keep no seat.
@@ -144,27 +142,6 @@ bool Admission::clear_the_way(const Entry& request) {
     return true;
   }
   return clear_for_kick(replica_.ledger().target_of(request)->member.id);
-}
-
-// A guest has come as the meeting fell silent, and hosts in its place. If a lone server lost the
-// call now, that meeting would reopen it unasked, knowing nothing of this guest. So nothing is
-// acknowledged until one of its members has seen the guest join, or it would be too late for that.
-bool Admission::may_be_reopened_unseen() const {
-  const Ledger& ledger = replica_.ledger();
-  const Account* host = ledger.account(replica_.id());
-  if (!host || host->arrived <= ledger.meeting_began() || host->is_appointed() ||
-      !replica_.store.is_kept() || replication_.keeper().view().servers > 1)
-    return false;
-  bool has_moderator = false;
-  bool is_recent = false;
-  for (const Progress& member : replication_.members()) {
-    const Account* account = ledger.account(member.run.member);
-    if (!account || account->incarnation > ledger.meeting_began()) continue;
-    if (member.commit >= host->arrived) return false;
-    has_moderator |= account->is_appointed();
-    is_recent |= member.absence(replica_.now()) < kStandInAfter;
-  }
-  return has_moderator && is_recent;
 }
 
 // The last host goes last, since nobody would be there to log the others' leaves.

@@ -29,8 +29,8 @@ class Admission {
   std::optional<TurnedAway> on_knock(const Contact& from, const Knock& knock) {
     return join_policy_.on_knock(from, knock);
   }
-  void on_visit(const Seat& run, const Visit& visit) { join_policy_.on_visit(run, visit); }
-  void on_goodbye(const Seat& run) { join_policy_.on_goodbye(run); }
+  void on_visit(const RunId& run, const Visit& visit) { join_policy_.on_visit(run, visit); }
+  void on_goodbye(const RunId& run) { join_policy_.on_goodbye(run); }
   void begin_meeting() { join_policy_.begin_meeting(); }
   // False if the message is malformed.
   bool on_submit(const Contact& from, const Submit& submit);
@@ -49,7 +49,6 @@ class Admission {
   bool has_room_for(const Entry& request, size_t bytes, double credit);
   void append(const Entry& request);
   bool clear_the_way(const Entry& request);
-  bool may_be_reopened_unseen() const;
   bool see_off_leavers();
   bool clear_for_kick(MemberId target);
   bool relieve(MemberId member);

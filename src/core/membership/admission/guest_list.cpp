@@ -57,8 +57,8 @@ bool GuestList::is_unknown(MemberId member) const {
   return is_unknown(member, replica_.transport.has_unlogged_bans());
 }
 
-Trust GuestList::trust_in(MemberId member, bool caught_up) const {
-  return trust_in(member, caught_up, replica_.transport.has_unlogged_bans());
+Trust GuestList::trust_in(MemberId member) const {
+  return trust_in(member, replica_.transport.has_unlogged_bans());
 }
 
 bool GuestList::is_unknown(MemberId member, bool has_bans) const {
@@ -68,10 +68,11 @@ bool GuestList::is_unknown(MemberId member, bool has_bans) const {
          !ledger.lobby().is_admitted(member);
 }
 
-Trust GuestList::trust_in(MemberId member, bool caught_up, bool has_bans) const {
+Trust GuestList::trust_in(MemberId member, bool has_bans) const {
   if (!is_unknown(member, has_bans)) return Trust::kFull;
-  if (!caught_up && (replica_.ledger().account(member) || joined_in_stored_log_.contains(member) ||
-                     claim_to_be_members_.contains(member))) {
+  if (!replica_.caught_up() &&
+      (replica_.ledger().account(member) || joined_in_stored_log_.contains(member) ||
+       claim_to_be_members_.contains(member))) {
     return Trust::kFull;
   }
   const PeerConfig& config = replica_.context.config;
@@ -81,27 +82,29 @@ Trust GuestList::trust_in(MemberId member, bool caught_up, bool has_bans) const 
       shown->second == std::pair(config.call_secret, config.invite_code)) {
     return Trust::kFull;
   }
-  return caught_up ? Trust::kStranger : Trust::kUnsure;
+  return replica_.caught_up() ? Trust::kStranger : Trust::kUnsure;
 }
 
-Acquaintance GuestList::acquaintance(MemberId member, bool caught_up) const {
-  const Ledger& ledger = caught_up ? replica_.ledger() : replica_.whole_ledger();
+Acquaintance GuestList::acquaintance(MemberId member) const {
+  const Ledger& ledger = replica_.caught_up() ? replica_.ledger() : replica_.whole_ledger();
   if (ledger.lobby().is_admitted(member)) return Acquaintance::kMember;
-  if (!ledger.account(member)) return caught_up ? Acquaintance::kStranger : Acquaintance::kUnknown;
+  if (!ledger.account(member))
+    return replica_.caught_up() ? Acquaintance::kStranger : Acquaintance::kUnknown;
   // A kick that is not yet committed may need its own target's vote, so that target is still
   // treated as a member.
-  const bool kicked = caught_up ? ledger.account(member)->presence == Presence::kKicked
-                                : replica_.has_kicked(member) && !replica_.has_seat(member);
+  const bool kicked = replica_.caught_up()
+                          ? ledger.account(member)->presence == Presence::kKicked
+                          : replica_.has_kicked(member) && !replica_.has_seat(member);
   return kicked ? Acquaintance::kKicked : Acquaintance::kMember;
 }
 
-GuestTable::Row GuestList::row_of(MemberId member, bool caught_up) const {
-  const Ledger& known = caught_up ? replica_.ledger() : replica_.whole_ledger();
+GuestTable::Row GuestList::row_of(MemberId member) const {
+  const Ledger& known = replica_.caught_up() ? replica_.ledger() : replica_.whole_ledger();
   GuestTable::Row row{.member = member,
-                      .acquaintance = acquaintance(member, caught_up),
+                      .acquaintance = acquaintance(member),
                       .may_be_back = known.is_owed_invite(member),
-                      .trust = trust_in(member, caught_up, false),
-                      .trust_after_a_ban = trust_in(member, caught_up, true)};
+                      .trust = trust_in(member, false),
+                      .trust_after_a_ban = trust_in(member, true)};
   if (const Account* account = replica_.ledger().account(member)) {
     // A peer that relays media must not go by an unban that may never be committed.
     const Ledger& sure = replica_.attendance.is_vouched_for() ? replica_.ledger() : known;
@@ -135,12 +138,13 @@ void GuestList::on_welcomed() {
   welcomed_at_ = replica_.now();
 }
 
-void GuestList::fill_table(bool caught_up) {
+void GuestList::fill_table() {
   std::vector<MemberId> members(claim_to_be_members_.begin(), claim_to_be_members_.end());
   members.insert(members.end(), joined_in_stored_log_.begin(), joined_in_stored_log_.end());
   for (const auto& shown : invites_shown_) members.push_back(shown.first);
-  for (const Seat& run : table_inputs_.held_joins) members.push_back(run.member);
-  for (const auto& each : (caught_up ? replica_.ledger() : replica_.whole_ledger()).accounts())
+  for (const RunId& run : table_inputs_.held_joins) members.push_back(run.member);
+  for (const auto& each :
+       (replica_.caught_up() ? replica_.ledger() : replica_.whole_ledger()).accounts())
     members.push_back(each.first);
   for (const Visitor& visitor : replica_.ledger().lobby().visitors()) {
     if (visitor.stage == Visitor::Stage::kAdmitted) members.push_back(visitor.run.member);
@@ -150,20 +154,20 @@ void GuestList::fill_table(bool caught_up) {
 
   table_.rows.clear();
   for (const MemberId member : members) {
-    GuestTable::Row& row = table_.rows.emplace_back(row_of(member, caught_up));
+    GuestTable::Row& row = table_.rows.emplace_back(row_of(member));
     // A join that is in the log but not yet applied counts as the newest, since a restarted peer
     // has applied none. But a ban stays with the run that was kicked, since a later run must have
     // been unbanned.
-    for (const Seat& run : table_inputs_.held_joins) {
+    for (const RunId& run : table_inputs_.held_joins) {
       if (run.member == member && !row.banned) row.newest_run = run.boot;
     }
   }
-  table_.anyone_else = row_of(kNobody, caught_up);
+  table_.anyone_else = row_of(kNobody);
   table_.replaced_runs.clear();
   for (const ReplacedRun& each : replica_.ledger().replaced_runs())
     table_.replaced_runs.push_back(each.run);
-  table_.secrets = other_secrets(caught_up);
-  table_.door = caught_up ? door() : DoorTable{};
+  table_.secrets = other_secrets(replica_.caught_up());
+  table_.door = replica_.caught_up() ? door() : DoorTable{};
   table_.reception = table_inputs_.reception;
 }
 
@@ -192,7 +196,7 @@ void GuestList::review_unbans() {
   }
 }
 
-void GuestList::publish(bool caught_up) {
+void GuestList::publish() {
   review_unbans();
   table_.kicks_known_at = replica_.freshness.complete_at();
   table_.door_known_at = replica_.freshness.door_known_at();
@@ -200,20 +204,16 @@ void GuestList::publish(bool caught_up) {
   table_.is_behind = replica_.freshness.is_behind_keeper();
   const PeerConfig& config = replica_.context.config;
   const std::pair span(replica_.ledger().applied(), replica_.store.end());
-  Inputs inputs{replica_.revision.number(),
-                knocks_,
-                caught_up,
-                caught_up ? LogEnd{} : span.second,
-                table_inputs_.held_joins,
-                config.call_secret,
-                config.invite_code,
-                caught_up ? Reception::kInside : reception_};
+  Inputs inputs{replica_.revision.number(), knocks_,
+                replica_.caught_up(),       replica_.caught_up() ? LogEnd{} : span.second,
+                table_inputs_.held_joins,   config.call_secret,
+                config.invite_code,         replica_.caught_up() ? Reception::kInside : reception_};
   if (std::exchange(held_in_, span) != span) {
     inputs.held_joins.clear();
     bool follows_door = std::exchange(table_.coming_code, {}).has_value();
     replica_.any_uncommitted([&](const Entry& entry) {
       if (entry.kind == EntryKind::kJoin) inputs.held_joins.push_back(entry.author);
-      if (entry.kind == EntryKind::kInviteCode && follows_door && caught_up)
+      if (entry.kind == EntryKind::kInviteCode && follows_door && replica_.caught_up())
         table_.coming_code = entry.secret;
       follows_door = entry.kind == EntryKind::kDoor;
       return false;
@@ -222,7 +222,7 @@ void GuestList::publish(bool caught_up) {
   }
   if (inputs == table_inputs_) return;
   table_inputs_ = std::move(inputs);
-  fill_table(caught_up);
+  fill_table();
   replica_.transport.admit(table_);
 }
 
@@ -242,9 +242,9 @@ std::vector<Secret> GuestList::retired_in(const Ledger& ledger) const {
   return retired;
 }
 
-OtherSecrets GuestList::other_secrets(bool caught_up) {
+OtherSecrets GuestList::other_secrets(bool has_joined) {
   const PeerConfig& config = replica_.context.config;
-  if (caught_up) return {.retired = retired_in(replica_.ledger())};
+  if (has_joined) return {.retired = retired_in(replica_.ledger())};
   if (stored_secrets_) return *stored_secrets_;
   const bool replaced_lately = replica_.any_uncommitted(
       [](const Entry& entry) { return entry.kind == EntryKind::kReplaceInvite; });

@@ -17,8 +17,8 @@ class GuestList {
   explicit GuestList(Replica& replica);
 
   void on_knock(const Contact& from, const Knock& knock);
-  // Unless this peer has `caught_up`, its ledger lacks most members.
-  Trust trust_in(MemberId member, bool caught_up) const;
+  // Unless this peer has caught up, its ledger lacks most members.
+  Trust trust_in(MemberId member) const;
   // Strangers are not trusted at present, and the member is one: no join of it has been applied, or
   // it has lapsed.
   bool is_unknown(MemberId member) const;
@@ -26,10 +26,10 @@ class GuestList {
   // gets a link for a moment. It is given nothing over that link, but can use it to send the log.
   bool on_unban(MemberId member, Reader& proof);
   bool is_on_trial(MemberId member) const { return trials_.contains(member); }
-  OtherSecrets other_secrets(bool caught_up);
+  OtherSecrets other_secrets(bool has_joined);
 
   // Brings the links' table up to date. It is cheap while nothing has changed.
-  void publish(bool caught_up);
+  void publish();
   const GuestTable& table() const { return table_; }
   void shun(std::vector<MemberId> members) { table_.shunned = std::move(members); }
   void doubt_hearsay(bool doubts) { table_.doubts_hearsay = doubts; }
@@ -50,8 +50,8 @@ class GuestList {
     uint64_t revision = 0;
     uint64_t knocks = 0;
     bool caught_up = false;
-    LogEnd held;                   // where the log ends, before catching up
-    std::vector<Seat> held_joins;  // joins that are in the log but not yet applied
+    LogEnd held;                    // where the log ends, before catching up
+    std::vector<RunId> held_joins;  // joins that are in the log but not yet applied
     Secret secret{};
     std::optional<Secret> code;
     Reception reception = Reception::kUnasked;
@@ -59,14 +59,14 @@ class GuestList {
   };
 
   bool is_unknown(MemberId member, bool has_bans) const;
-  Trust trust_in(MemberId member, bool caught_up, bool has_bans) const;
+  Trust trust_in(MemberId member, bool has_bans) const;
   // Until this peer has caught up, this goes by its whole log, including entries that are not
   // applied.
-  Acquaintance acquaintance(MemberId member, bool caught_up) const;
-  GuestTable::Row row_of(MemberId member, bool caught_up) const;
+  Acquaintance acquaintance(MemberId member) const;
+  GuestTable::Row row_of(MemberId member) const;
   DoorTable door() const;
   void review_unbans();
-  void fill_table(bool caught_up);
+  void fill_table();
   std::vector<Secret> retired_in(const Ledger& ledger) const;
 
   Replica& replica_;

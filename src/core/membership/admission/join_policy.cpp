@@ -19,7 +19,7 @@ Secret pass_for(const CipherSuite& suite, const Secret& secret_or_code, const Pu
   return suite.hash(secret_or_code, key);
 }
 
-std::optional<TurnedAway> newest_run_for(const Ledger& ledger, const Seat& run) {
+std::optional<TurnedAway> newest_run_for(const Ledger& ledger, const RunId& run) {
   const Account* account = ledger.account(run.member);
   if (!account || account->boot == run.boot) return std::nullopt;
   TurnedAway news{Verdict::kStaleIncarnation, account->incarnation};
@@ -37,7 +37,7 @@ bool JoinPolicy::any_uncommitted(EntryKind kind) const {
 }
 
 std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock& knock) {
-  const Seat run{from.id, from.boot};
+  const RunId run{from.id, from.boot};
   if (const RefusedRun* refused = replica_.ledger().refused(run)) return TurnedAway{refused->why};
   if (rules_of(knock.release) < replica_.whole_ledger().rules())
     return TurnedAway{Verdict::kOutdated};
@@ -87,8 +87,8 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
   // who could lead and drop it. And a silent run need not keep out its own member, who has only
   // typed other capitals.
   if (account && verdict == Verdict::kOtherName &&
-      (run == replica_.seat() || (alike_but_for_case(account->member.name, join.name) &&
-                                  !takes_place_of_live_run(join) && !replica_.has_seat(from.id)))) {
+      (run == replica_.run() || (alike_but_for_case(account->member.name, join.name) &&
+                                 !takes_place_of_live_run(join) && !replica_.has_seat(from.id)))) {
     verdict = judge_name(join);
     if (verdict == Verdict::kAccepted) {
       append_expiry(*account);
@@ -102,11 +102,11 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
 // on its way. A verdict that could change is therefore committed first, and is sent in answer to
 // the next knock. Peers that lack the invite are refused without an entry, so they cannot make the
 // log grow.
-std::optional<TurnedAway> JoinPolicy::refuse(const Seat& run, Verdict why) {
+std::optional<TurnedAway> JoinPolicy::refuse(const RunId& run, Verdict why) {
   const bool may_change = why == Verdict::kNameTaken || why == Verdict::kNameKept ||
                           why == Verdict::kOtherName || why == Verdict::kCallFull ||
                           why == Verdict::kAccountPresent || why == Verdict::kGrantExpired;
-  if (!may_change || run == replica_.seat()) return TurnedAway{why};
+  if (!may_change || run == replica_.run()) return TurnedAway{why};
   replication_.append(
       Entry{.kind = EntryKind::kRefusal, .author = run, .number = static_cast<uint64_t>(why)});
   return std::nullopt;
@@ -115,7 +115,7 @@ std::optional<TurnedAway> JoinPolicy::refuse(const Seat& run, Verdict why) {
 // A newcomer is given the meeting's chat only if a person is still in that meeting. So a service
 // that hosts calls on the people of the roster once the newcomer has knocked, and closes the
 // backlog if none answers.
-bool JoinPolicy::has_settled_backlog(const Seat& newcomer) {
+bool JoinPolicy::has_settled_backlog(const RunId& newcomer) {
   const Ledger& ledger = replica_.ledger();
   const Member* host = ledger.roster().find(replica_.id());
   if (!host || !host->is_service || !ledger.roster().has_people() ||
@@ -169,7 +169,7 @@ bool JoinPolicy::must_wait(const Entry& join) const {
 // The earlier run stops when this join is committed, which must not cost the call a voter or its
 // host.
 bool JoinPolicy::takes_place_of_live_run(const Entry& join) const {
-  if (join.author.member == replica_.id()) return join.author != replica_.seat();
+  if (join.author.member == replica_.id()) return join.author != replica_.run();
   const Contact* current = replica_.transport.find(join.author.member);
   return current && current->boot != join.author.boot &&
          current->last_heard > replica_.now() - kPatience;
@@ -263,7 +263,7 @@ void JoinPolicy::append_door(const Entry& order) {
   append_new_code();
 }
 
-void JoinPolicy::on_visit(const Seat& run, const Visit& visit) {
+void JoinPolicy::on_visit(const RunId& run, const Visit& visit) {
   if (replication_.established() && has_room()) waiting_list_.on_visit(run, visit);
 }
 
@@ -295,7 +295,7 @@ void JoinPolicy::begin_meeting() {
   replication_.append({.kind = EntryKind::kNextMeeting});
 }
 
-void JoinPolicy::on_goodbye(const Seat& run) {
+void JoinPolicy::on_goodbye(const RunId& run) {
   const Ledger& ledger = replica_.whole_ledger();
   if (ledger.present(run) && !ledger.has_said_goodbye(run.member))
     replication_.append({.kind = EntryKind::kGoodbye, .author = run});

@@ -15,7 +15,7 @@ Secret pass_for(const CipherSuite& suite, const Secret& secret_or_code, const Pu
 
 // If a later run of the member has joined, returns the refusal that says so. Any member may send
 // that, and not only the host.
-std::optional<TurnedAway> newest_run_for(const Ledger& ledger, const Seat& run);
+std::optional<TurnedAway> newest_run_for(const Ledger& ledger, const RunId& run);
 
 // The leader's rules for the roster: who may join and under which name, and who has been silent for
 // too long. These rules decide only what enters the log, so they can change without changing the
@@ -39,19 +39,19 @@ class JoinPolicy {
   // next can begin.
   void begin_meeting();
   // That run has said that it is ending. Its member is dropped unless it comes back soon.
-  void on_goodbye(const Seat& run);
+  void on_goodbye(const RunId& run);
   // Drops the members who are leaving but whose requests to leave have not arrived.
   void drop_leavers();
   // Also changes the invite's code, so that the target cannot come back as a stranger.
   void append_kick(const Entry& kick);
   // Also changes the invite's code, if the order closes an open door.
   void append_door(const Entry& order);
-  void on_visit(const Seat& run, const Visit& visit);
+  void on_visit(const RunId& run, const Visit& visit);
   void poll(Alarm& alarm);
 
  private:
-  std::optional<TurnedAway> refuse(const Seat& run, Verdict why);
-  bool has_settled_backlog(const Seat& newcomer);
+  std::optional<TurnedAway> refuse(const RunId& run, Verdict why);
+  bool has_settled_backlog(const RunId& newcomer);
   bool must_wait(const Entry& join) const;
   bool takes_place_of_live_run(const Entry& join) const;
   Verdict judge(const Entry& join, const Knock& knock) const;
@@ -72,7 +72,7 @@ class JoinPolicy {
   ActingModerator acting_moderator_;
   WaitingList waiting_list_{replica_, replication_};
   Likenesses look_alike_;
-  std::map<Seat, Time> first_knocks_;  // of the newcomers who wait for has_settled_backlog()
+  std::map<RunId, Time> first_knocks_;  // of the newcomers who wait for has_settled_backlog()
   Time next_sweep_ = kLongAgo;
 };
 

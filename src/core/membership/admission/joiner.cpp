@@ -89,6 +89,12 @@ void Joiner::direct(const Contact& from) {
   replica_.post.send(from.id, directions);
 }
 
+void Joiner::tell_if_replaced(const Contact& run) {
+  const RunId id{run.id, run.boot};
+  if (!replica_.ledger().replaced(id)) return;
+  if (const auto news = newest_run_for(replica_.ledger(), id)) replica_.post.send_to_run(id, *news);
+}
+
 // A candidate has usually won by the time that a knock reaches it.
 void Joiner::on_directions(const Directions& directions) {
   const bool elected = directions.leader != kNobody;
@@ -173,7 +179,10 @@ void Joiner::knock_around() {
   const MemberId leader = likely_leader();
   if (leader != kNobody) replica_.post.send_urgently(leader, knock());
   const MemberId parent = replica_.tree.parent();
-  const bool detour = (leader != kNobody || replica_.host.id() != kNobody) && takes_detour();
+  // In a crowd, the join is stored while the newcomer is still looking for a way to the host.
+  const bool is_ushered = !replica_.attendance.has_joined() && replica_.transport.is_crowded();
+  const bool detour =
+      is_ushered || ((leader != kNobody || replica_.host.id() != kNobody) && takes_detour());
   if (detour && parent != kNobody) replica_.post.send(parent, replica_.errand(knock()));
   const std::span<const Contact> contacts = replica_.transport.contacts();
   const size_t first = replica_.context.random.below(contacts.size());

@@ -13,6 +13,8 @@ class Joiner {
 
   // Answers another peer's knock by telling it who leads. This peer must not be the leader.
   void direct(const Contact& from);
+  // Tells that run to stop, if the ledger has a later one of its member.
+  void tell_if_replaced(const Contact& run);
   void on_directions(const Directions& directions);
   void on_stale_incarnation(MemberId from, Position current);
   // Another part of this peer has seen a host of that term.

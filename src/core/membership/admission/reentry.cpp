@@ -23,12 +23,12 @@ LogEnd Reentry::last_entry_but_chat() const {
   return {store.term_at(last), last};
 }
 
-Witness Reentry::testimony(bool mute_waits, const std::function<bool(MemberId)>& counts) const {
-  Witness witness{last_entry_but_chat(), mute_waits};
+Testimony Reentry::testimony(bool mute_waits, const std::function<bool(MemberId)>& counts) const {
+  Testimony word{last_entry_but_chat(), mute_waits};
   for (const MemberId member : witnesses_) {
-    if (!witness.hostless.full() && counts(member)) witness.hostless.push_back(member);
+    if (!word.hostless.full() && counts(member)) word.hostless.push_back(member);
   }
-  return witness;
+  return word;
 }
 
 void Reentry::on_knock(const Contact& from, bool mute_waits,
@@ -68,10 +68,10 @@ void Reentry::tell_neighbours(Alarm& alarm) {
   alarm.no_later_than(next_round_);
 }
 
-void Reentry::on_witness(MemberId from, const Witness& witness) {
+void Reentry::on_testimony(MemberId from, const Testimony& word) {
   if (replica_.attendance.has_joined()) {
-    if (!may_bear_witness() || witness.commit != last_entry_but_chat()) return;
-    for (const MemberId member : witness.hostless) {
+    if (!may_bear_witness() || word.commit != last_entry_but_chat()) return;
+    for (const MemberId member : word.hostless) {
       if (!replica_.ledger().account(member) || !witnesses_.insert(member).second) continue;
       grew_at_ = replica_.now();
       next_round_ = std::min(next_round_, grew_at_ + kBetweenRounds);
@@ -82,18 +82,19 @@ void Reentry::on_witness(MemberId from, const Witness& witness) {
   // if the folder is an old copy.
   if (LogStore& store = replica_.store; !witnessed_)
     store.set_reentry(std::max<uint64_t>(store.reentry() + 1, replica_.wall_clock() / 1s));
-  witnessed_ = std::max(witnessed_.value_or(witness.commit), witness.commit);
-  if (replica_.store.holds(witness.commit))
-    replica_.commit_through(std::max(witness.commit.position, replica_.settled()));
+  witnessed_ = std::max(witnessed_.value_or(word.commit), word.commit);
+  if (replica_.store.holds(word.commit))
+    replica_.commit_through(std::max(word.commit.position, replica_.settled()));
+  was_last_run_hostless_ |= word.hostless.contains(replica_.id());
   // A mute of this member is waiting. Everyone must then be asked again, since any of them may be
   // the last to hold it.
-  if (witness.mute_waits) {
+  if (word.mute_waits) {
     if (!has_every_witness_) witnesses_.clear();
     return;
   }
   witnesses_.insert(from);
   if (witnesses_.size() < kMaxMembers)
-    witnesses_.insert(witness.hostless.begin(), witness.hostless.end());
+    witnesses_.insert(word.hostless.begin(), word.hostless.end());
 }
 
 // Everyone is asked, since any member may have been the host or a stand-in meanwhile, and a
@@ -152,9 +153,9 @@ std::optional<Reentry::Grant> Reentry::judge_later_entries(keeper::Client& clien
   // members who have had no host since the run on the roster last vouched for anyone.
   const bool is_unsaved =
       replica_.leader.is_heard() ||
-      (!keeper_has_more && (witnesses_.contains(self) || grant_ != Grant::kNothing));
+      (!keeper_has_more && (was_last_run_hostless_ || grant_ != Grant::kNothing));
   const bool has_had_other_run = own.incarnation != applied.account(self)->incarnation &&
-                                 own.boot != replica_.seat().boot && !is_unsaved;
+                                 own.boot != replica_.run().boot && !is_unsaved;
   return has_had_other_run ? Grant::kNothing : is_silenced ? Grant::kListening : Grant::kSpeaking;
 }
 

@@ -27,7 +27,7 @@ class Reentry {
                 const std::function<bool(MemberId)>& has_left);
   // May be called only once this run has joined.
   void tell_neighbours(Alarm& alarm);
-  void on_witness(MemberId from, const Witness& witness);
+  void on_testimony(MemberId from, const Testimony& word);
 
   // These two are for a run that has not joined yet.
   void poll(Alarm& alarm);
@@ -38,7 +38,7 @@ class Reentry {
 
   bool may_bear_witness() const;
   LogEnd last_entry_but_chat() const;
-  Witness testimony(bool mute_waits, const std::function<bool(MemberId)>& counts) const;
+  Testimony testimony(bool mute_waits, const std::function<bool(MemberId)>& counts) const;
   bool is_listed_in(const Ledger& ledger) const;
   // Returns nothing while those entries are still being read.
   std::optional<Grant> judge_later_entries(keeper::Client& client);
@@ -49,6 +49,8 @@ class Reentry {
   std::optional<LogEnd> witnessed_;  // the furthest that any witness has committed
   // Those who have vouched in this outage, directly or through others.
   std::set<MemberId> witnesses_;
+  // A witness has said that this member's run on the roster vouched in this outage.
+  bool was_last_run_hostless_ = false;
   std::map<MemberId, std::pair<BootId, Time>> first_knocks_;
   Time grew_at_ = kLongAgo;
   bool has_every_witness_ = false;

@@ -21,7 +21,7 @@ bool WaitingList::is_being_logged(MemberId member) const {
   });
 }
 
-void WaitingList::on_visit(const Seat& run, const Visit& visit) {
+void WaitingList::on_visit(const RunId& run, const Visit& visit) {
   const Ledger& ledger = replica_.ledger();
   const Lobby& lobby = ledger.lobby();
   const Visitor* listed = lobby.waiting(run.member);

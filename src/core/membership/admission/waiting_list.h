@@ -15,7 +15,7 @@ class WaitingList {
   WaitingList(Replica& replica, Replication& replication)
       : replica_(replica), replication_(replication) {}
 
-  void on_visit(const Seat& run, const Visit& visit);
+  void on_visit(const RunId& run, const Visit& visit);
   // Call every second or so.
   void review_silence();
 

@@ -239,8 +239,8 @@ std::vector<Candidate> rank_new_parents(TreeMap map, MemberId self_id,
   // Layered pictures can be thinned to make room, so a full parent is better than one that is too
   // deep.
   if (map.layered()) {
-    std::stable_partition(order.begin(), order.end(), [&](const auto& seat) {
-      const int node = std::get<3>(seat);
+    std::stable_partition(order.begin(), order.end(), [&](const auto& ranked) {
+      const int node = std::get<3>(ranked);
       return map.attached(node) && map.has_slot(node) && map.keeps_time(node, self);
     });
   }
@@ -337,15 +337,44 @@ std::optional<PlannedMove> plan_way_for(const TreeMap& map, int successor) {
   std::ranges::stable_sort(
       children, {}, [&](int child) { return std::pair(map[child].pinned, map[child].weight); });
   for (const int child : children) {
-    const int seat = best_parent(map, child, [&](int parent) {
+    const int adopter = best_parent(map, child, [&](int parent) {
       return map.has_slot(parent) && !map.within(parent, successor);
     });
-    if (seat == kNone) continue;
+    if (adopter == kNone) continue;
     TreeMap after = map;
-    after.move(child, seat);
-    if (cut_off(after) < cut_off(map)) return {{map[child].id, map[successor].id, map[seat].id}};
+    after.move(child, adopter);
+    if (cut_off(after) < cut_off(map)) return {{map[child].id, map[successor].id, map[adopter].id}};
   }
   return std::nullopt;
+}
+
+MemberId plan_trade(const TreeMap& map, int late) {
+  constexpr int kLeastGain = 5 * kMapNoise;
+  const int root = map.root();
+  if (late == kNone || late == root || !map.attached(late) || map[late].parent == root ||
+      map[late].trip <= map.longest_playable_trip() || !map.has_slot(late) ||
+      !map.may_adopt(root, late)) {
+    return kNobody;
+  }
+  const auto latest_below = [](const TreeMap& in, int node) {
+    return in[node].trip + in[node].reach;
+  };
+  TreeMap climbed = map;
+  climbed.move(late, root);
+  MemberId best = kNobody;
+  // The latest member of both subtrees must gain, so no trade is ever undone by another.
+  int to_beat = latest_below(map, late) - kLeastGain;
+  for (const int child : map.children(root)) {
+    if (map[child].pinned || !climbed.may_adopt(late, child)) continue;
+    TreeMap after = climbed;
+    after.move(child, late);
+    const int allowed =
+        std::max(map.longest_playable_trip(), latest_below(climbed, child) + 2 * kMapNoise);
+    if (latest_below(after, child) > allowed || latest_below(after, late) >= to_beat) continue;
+    to_beat = latest_below(after, late);
+    best = map[child].id;
+  }
+  return best;
 }
 
 std::vector<PlannedMove> plan_improvements(const TreeMap& map, const MoveFilter& allowed,

@@ -58,6 +58,11 @@ Plan plan_departure(const TreeMap& map, int relay);
 // without one.
 std::optional<PlannedMove> plan_way_for(const TreeMap& map, int successor);
 
+// For a member whose audio is late: the child of the root whose slot it should take, and which then
+// becomes its child. No series of single moves may lead there, since that child has nowhere else to
+// wait in time. Returns kNobody if no such trade is clearly worth the child's short gap.
+MemberId plan_trade(const TreeMap& map, int late);
+
 using MoveFilter = std::function<bool(MemberId child, MemberId parent)>;
 
 // Finds the cheapest rearrangement that saves more than its moves cost, and returns those of its

@@ -142,6 +142,24 @@ bool TreeMap::keeps_time(int parent, int child) const {
          (attached(child) && trip_under(parent, child) <= nodes_[child].trip);
 }
 
+// The root's own link is left out, since a root with a slow one can be replaced. So is any queue
+// that the speaker reports on its link, which its access_ms includes.
+int TreeMap::least_age(int speaker, int listener) const {
+  const auto own_link = [this](int node, int queue_ms) {
+    // The map cannot show how long a longer link is.
+    const int access_ms =
+        nodes_[node].access_ms < UINT8_MAX ? nodes_[node].access_ms : kPlayableAge;
+    return std::max(access_ms - queue_ms / 2 - least_access_ms_, 0);
+  };
+  const auto width =
+      static_cast<int>(std::clamp<int64_t>(nodes_[root_].profile.max_children, 1, size()));
+  int levels = 0;
+  for (int placed = 1, row = 1; placed < size(); placed += row *= width) ++levels;
+  const int hops = (speaker != root_ ? 1 : 0) + (listener != root_ ? levels : 0);
+  return own_link(speaker, nodes_[speaker].profile.lag_ms) + crossing(speaker, root_) +
+         hops * least_access_ms_ + crossing(root_, listener) + own_link(listener, 0);
+}
+
 bool TreeMap::is_deep() const { return layered() && nodes_.size() >= media::kFewestInADeepTree; }
 
 int TreeMap::slot_cost(int parent, int slot) const {

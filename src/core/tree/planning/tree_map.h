@@ -83,6 +83,10 @@ class TreeMap {
   // with a margin for error, or at least no later than it does now.
   bool keeps_time(int parent, int child) const;
 
+  // The time that distance alone takes of a speaker's audio, by way of the root and through the
+  // shallowest tree that the root's limit on children allows. There must be a root.
+  int least_age(int speaker, int listener) const;
+
   // What a hop from this member costs any child: lower makes a better relay.
   int relay_cost(int node) const;
   // What the distance between domains adds, on average, to this member's trip to another.

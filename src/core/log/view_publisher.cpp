@@ -1,28 +1,27 @@
-// The part of ControlLog that shows the call to the rest of the peer.
+#include "core/log/view_publisher.h"
 
-#include "core/log/control_log.h"
-
-namespace lanternhall {
+namespace lanternhall::control {
 
 // A root can check that a speaker knows of its last mute only if that run has joined.
-bool ControlLog::may_send() const {
-  return caught_up_ || (reentry_.may_speak() &&
-                        replica_.ledger().last_mute(replica_.id()) <= held_at_start_.position);
+bool ViewPublisher::may_send() const {
+  return replica_.caught_up() ||
+         (reentry_.may_speak() &&
+          replica_.ledger().last_mute(replica_.id()) <= replica_.held_at_start.position);
 }
 
-void ControlLog::write_view(CallView& view) const {
+void ViewPublisher::write_view(CallView& view) const {
   view.incarnation = replica_.attendance.incarnation();
-  view.run_number = replica_.attendance.run_number(replica_.seat().boot);
+  view.run_number = replica_.attendance.run_number(replica_.run().boot);
   view.generations_after = replica_.attendance.generations_after();
   view.may_send = may_send() && !replica_.freshness.is_in_doubt();
-  view.waits = guests_.waits() && !caught_up_;
+  view.waits = guests_.waits() && !replica_.caught_up();
   view.own_intent = replica_.attendance.own_intent();
   view.dismissed_until = replica_.attendance.dismissed_until();
   view.unmuted_at = unmutes_.own();
   view.chat_waits_since = outbox_.requests().chat_waits_since();
   view.transfer_done = transfers_.last_done();
 
-  const control::KnownHost& host = replica_.host;
+  const KnownHost& host = replica_.host;
   view.host = host.id();
   view.likely_host = view.incarnation == 0 ? joiner_.likely_leader() : view.host;
   view.term = host.term();
@@ -39,9 +38,9 @@ void ControlLog::write_view(CallView& view) const {
   view.last_position = replica_.store.last();
   view.applied_position = replica_.ledger().applied();
   view.ledger = &replica_.ledger();
-  view.shows_roster = shows_roster();
+  view.shows_roster = role_.shows_roster();
   view.silenced_ahead = outbox_.waiting_orders().silenced();
   event_push_.add_muted_to(view.silenced_ahead);
 }
 
-}  // namespace lanternhall
+}  // namespace lanternhall::control

@@ -1,14 +1,10 @@
-// The part of ControlLog that applies committed entries, and acts on them.
+#include "core/log/applier.h"
 
 #include <utility>
 
-#include "core/log/control_log.h"
 #include "core/log/replay.h"
 
-namespace lanternhall {
-
-using namespace control;
-
+namespace lanternhall::control {
 namespace {
 
 // If the first write has not succeeded by then, the peer stops, since it holds the whole log in
@@ -23,25 +19,14 @@ Forgotten skipped_by(const Entry& reopening, const Ledger& ledger) {
 
 }  // namespace
 
-bool ControlLog::restore(const StoredSnapshot& snapshot) {
+bool Applier::restore(const StoredSnapshot& snapshot) {
   if (!replica_.restore(snapshot)) return false;
-  guests_.publish(caught_up_);
+  guests_.publish();
   return true;
 }
 
-// A newcomer or a restarted peer passes through old rosters while it catches up, and must not show
-// them.
-bool ControlLog::shows_roster() const {
-  return is_current() || (role_.has_led() && replica_.ledger().account(replica_.id()));
-}
-
-const Roster& ControlLog::roster() const {
-  static const Roster kNobodyYet;
-  return shows_roster() ? replica_.ledger().roster() : kNobodyYet;
-}
-
 // A newcomer may have to apply the end of an earlier meeting, but is not shown who was there.
-Position ControlLog::hidden_through() {
+Position Applier::hidden_through() {
   if (replica_.ledger().account(replica_.id())) return 0;
   const Ledger& whole = replica_.whole_ledger();
   if (const Account* own = whole.account(replica_.id())) return own->reads_after;
@@ -49,53 +34,51 @@ Position ControlLog::hidden_through() {
 }
 
 // A snapshot may have taken the ledger past entries about this very run.
-void ControlLog::follow_snapshot() {
-  outbox_.orders().follow_snapshot();
+void Applier::follow_snapshot() {
   const Account* own = replica_.ledger().account(replica_.id());
-  if (stopped() || !own || own->boot != replica_.seat().boot) return;
+  const bool names_this_run = !role_.is_stopped() && own && own->boot == replica_.run().boot;
+  if (names_this_run && own->may_be_running())
+    replica_.attendance.on_own_join_applied(own->incarnation);
+  outbox_.orders().follow_snapshot();
+  if (!names_this_run) return;
   outbox_.requests().on_passed(own->last_request);
-  if (own->presence == Presence::kKicked || own->presence == Presence::kLeft) {
-    stop(own->presence == Presence::kKicked ? Verdict::kKicked : Verdict::kLeft, true);
-  } else {
-    caught_up_ = true;
-    replica_.attendance.on_joined(own->incarnation);
-    follow_end_of_meeting();
-  }
+  if (own->may_be_running()) return meeting_end_.follow_ledger();
+  exit_.stop(own->presence == Presence::kKicked ? Verdict::kKicked : Verdict::kLeft, true);
 }
 
 // A former member can still fetch the log, and must not be shown it unless it may come back. Only a
 // leader is sure to have all of it. Any other peer is answered by the host.
-bool ControlLog::lacks_grant() {
-  if (caught_up_ || replica_.ledger().applied() >= replica_.commit()) return false;
+bool Applier::lacks_grant() {
+  if (replica_.caught_up() || replica_.ledger().applied() >= replica_.commit()) return false;
   const Ledger& whole = replica_.whole_ledger();
-  if (!whole.demands_grants() || whole.present(replica_.seat())) return false;
+  if (!whole.demands_grants() || whole.present(replica_.run())) return false;
   const PeerConfig& config = replica_.context.config;
-  Entry join{.author = replica_.seat(), .name = config.name, .key = replica_.transport.self().key};
+  Entry join{.author = replica_.run(), .name = config.name, .key = replica_.transport.self().key};
   join.grant = config.grant;
   const Verdict verdict = whole.judge_grant(join, replica_.date_for_grants());
   // The same account may be present on another device only because an old meeting has yet to be
   // ended, so that verdict is not final.
   if (verdict == Verdict::kAccepted || verdict == Verdict::kAccountPresent) return false;
-  if (leader()) stop(verdict);
+  if (role_.leader()) exit_.stop(verdict);
   return true;
 }
 
-void ControlLog::apply_committed() {
+void Applier::apply_committed() {
   // Nothing is applied before the first write. If this run crashed with an empty folder, the next
   // would look like a newcomer and skip events.
-  if (LogStore& store = replica_.store; store.durable() == 0 && !leader()) {
+  if (LogStore& store = replica_.store; store.durable() == 0 && !role_.leader()) {
     if (store.last() == 0) return;
     store.hurry();
     if (store.failing() && replica_.now() - replica_.started > kFirstWriteWithin) {
-      stop(Verdict::kDiskFails);
+      exit_.stop(Verdict::kDiskFails);
     }
     return;
   }
   follow_snapshot();
-  if (!stopped() && lacks_grant()) return;
+  if (!role_.is_stopped() && lacks_grant()) return;
   const Ledger& ledger = replica_.ledger();
   // A newcomer waits for its own join, which shows which events belong to an earlier meeting.
-  if (!caught_up_ && ledger.applied() < replica_.commit() && !leader() &&
+  if (!replica_.caught_up() && ledger.applied() < replica_.commit() && !role_.leader() &&
       replica_.host.age() < kHostIsGoneAfter && !replica_.whole_ledger().account(replica_.id())) {
     return;
   }
@@ -109,11 +92,12 @@ void ControlLog::apply_committed() {
     if (blanks) replica_.context.driver.notify(*blanks);
     blanks.reset();
   };
-  while (ledger.applied() < through && !stopped()) {
+  while (ledger.applied() < through && !role_.is_stopped()) {
     const Entry entry = replica_.store.entry_at(ledger.applied() + 1);
     const bool unmutes = entry.kind == EntryKind::kUnmute || entry.kind == EntryKind::kMuteEnded;
-    const bool was_held = ledger.applied() < held_at_start_.position &&
-                          replica_.store.term_at(ledger.applied() + 1) <= held_at_start_.term;
+    const bool was_held =
+        ledger.applied() < replica_.held_at_start.position &&
+        replica_.store.term_at(ledger.applied() + 1) <= replica_.held_at_start.term;
     const auto silenced = unmutes ? ledger.roster().all_silenced() : std::vector<MemberId>{};
     const DoorState door = ledger.door();
     Outcome outcome = replica_.apply(entry);
@@ -136,7 +120,7 @@ void ControlLog::apply_committed() {
       reporter_.report_history();
       replica_.context.driver.notify(skipped_by(entry, ledger));
     }
-    if (leader()) leader()->on_applied(entry, outcome);
+    if (role_.leader()) role_.leader()->on_applied(entry, outcome);
     if (entry.kind == EntryKind::kCrowned) transfers_.on_crowned(entry);
     if (entry.kind == EntryKind::kTransferred) {
       transfers_.on_applied(entry);
@@ -144,17 +128,17 @@ void ControlLog::apply_committed() {
     }
     if (outcome.verdict == Verdict::kAccepted) carry_out(entry, outcome);
     outbox_.on_applied(entry, outcome);
-    follow_end_of_meeting();
-    leave_if_signed_off();
+    meeting_end_.follow_ledger();
+    exit_.leave_if_signed_off();
     replica_.snapshots.on_applied();
     if (ledger.applied() <= replica_.store.seating().history_follows)
-      index_before_history_ = ledger.last_index();
-    if (reporter_.has_reported_history() || stopped()) continue;
+      reopen_requests_.mark_end_of_history();
+    if (reporter_.has_reported_history() || role_.is_stopped()) continue;
     tell_of_blanks();
     reporter_.report_history();
   }
   tell_of_blanks();
-  guests_.publish(caught_up_);
+  guests_.publish();
   while (replica_.snapshots.one_is_due(replica_.context.driver)) {
     replica_.context.driver.keep_applied_requests(outbox_.answers().applied().encode());
     replica_.snapshots.store_next();
@@ -163,18 +147,19 @@ void ControlLog::apply_committed() {
 
 // Carries out an entry's effects beyond the ledger. A newcomer that replays old entries must not
 // act on them.
-void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
+void Applier::carry_out(const Entry& entry, const Outcome& outcome) {
   const bool about_self = outcome.subject == replica_.id();
-  const bool this_run = entry.author == replica_.seat();
+  const bool this_run = entry.author == replica_.run();
   const bool departure = entry.kind == EntryKind::kKick || entry.kind == EntryKind::kLeave;
-  if (departure && !about_self && caught_up_ &&
-      (leader() ? replica_.store.term_at(replica_.ledger().applied()) == leader()->term()
-                : std::ranges::count(replica_.tree.children(), outcome.subject) > 0)) {
+  if (departure && !about_self && replica_.caught_up() &&
+      (role_.leader()
+           ? replica_.store.term_at(replica_.ledger().applied()) == role_.leader()->term()
+           : std::ranges::count(replica_.tree.children(), outcome.subject) > 0)) {
     event_push_.send_farewell(outcome.subject);
   }
   // Ask the keeper for a fresh receipt, which will cover this entry.
   if (keeper::Client* client = replica_.keeper.client();
-      client && caught_up_ && !leader() &&
+      client && replica_.caught_up() && !role_.leader() &&
       (entry.kind == EntryKind::kKick || (entry.kind == EntryKind::kPromote && about_self)))
     client->refresh();
   if (entry.kind == EntryKind::kDeleteChat) follow_deletion(entry);
@@ -183,10 +168,10 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
     replica_.context.driver.notify(
         MicrophoneMuted{outcome.event->index, outcome.event->from, came_ahead});
   }
-  const bool is_needless = replica_.context.config.relay_only && caught_up_ &&
-                           !replica_.ledger().in_session() && !roster().has_people();
-  if ((entry.kind == EntryKind::kEnd && is_current()) || is_needless) {
-    begin_leaving();
+  const bool is_needless = replica_.context.config.relay_only && replica_.caught_up() &&
+                           !replica_.ledger().in_session() && !role_.roster().has_people();
+  if ((entry.kind == EntryKind::kEnd && replica_.attendance.is_current()) || is_needless) {
+    exit_.begin_leaving();
     outbox_.refuse_queued(explain(Verdict::kMeetingOver));
   }
   if (outcome.event && outcome.event->kind == EventKind::kJoin)
@@ -194,12 +179,12 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
   if (entry.kind == EntryKind::kKick || entry.kind == EntryKind::kCarriedKick) {
     // A kick from before this run may have been lifted since. If it has not, the host will reject
     // this peer.
-    if (about_self && caught_up_) return stop(Verdict::kKicked, true);
-    guests_.publish(caught_up_);
+    if (about_self && replica_.caught_up()) return exit_.stop(Verdict::kKicked, true);
+    guests_.publish();
   } else if (entry.kind == EntryKind::kJoin) {
     on_join_applied(entry.author);
   } else if (entry.kind == EntryKind::kLeave && this_run) {
-    return stop(Verdict::kLeft, true);
+    return exit_.stop(Verdict::kLeft, true);
   } else if (entry.kind == EntryKind::kLeave || entry.kind == EntryKind::kExpire) {
     // The member may already be back, in a run whose join is not in the log yet.
     const Contact* contact = replica_.transport.find(outcome.subject);
@@ -211,9 +196,32 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
   }
 }
 
+void Applier::on_join_applied(const RunId& run) {
+  const Position position = replica_.ledger().applied();
+  if (run == replica_.run()) {
+    replica_.attendance.on_own_join_applied(position);
+    if ((replica_.leader.is_heard() && replica_.store.term_at(position) == replica_.store.term()) ||
+        meeting_end_.has_switched_off())
+      replica_.isolation.on_joined();
+    // A host writes only to members on its roster, and those whose meeting it has ended may knock
+    // only seldom. So it tells them here.
+    for (const Contact& contact : replica_.transport.contacts()) {
+      if (role_.leader() && replica_.ledger().is_left_over({contact.id, contact.boot}))
+        event_push_.tell(contact.id, true);
+    }
+  } else if (run.member == replica_.id()) {
+    if (replica_.caught_up() && position > joiner_.claim())
+      exit_.stop(Verdict::kStaleIncarnation, true);
+  } else if (const Contact* current = replica_.transport.find(run.member);
+             current && replica_.ledger().replaced({current->id, current->boot})) {
+    joiner_.tell_if_replaced(*current);
+    replica_.transport.forget(run.member);
+  }
+}
+
 // Newcomers start from a snapshot taken here, unless they would then miss lines that were not
 // deleted.
-void ControlLog::follow_deletion(const Entry& order) {
+void Applier::follow_deletion(const Entry& order) {
   const Ledger& ledger = replica_.ledger();
   bool spares_text = ledger.deleted_through() < replica_.store.base();
   for (Position at = ledger.deleted_through() + 1; at < ledger.applied() && !spares_text; ++at)
@@ -225,17 +233,18 @@ void ControlLog::follow_deletion(const Entry& order) {
   }
 }
 
-bool ControlLog::mutes_own_microphone(const Entry& entry, const Outcome& outcome) const {
+bool Applier::mutes_own_microphone(const Entry& entry, const Outcome& outcome) const {
   if (entry.kind == EntryKind::kMuteMicrophone) return outcome.subject == replica_.id();
   if (entry.kind != EntryKind::kMuteAll) return false;
   // A run that was dropped comes back with its microphone as it was.
   const Account* own = replica_.ledger().account(replica_.id());
-  return own && !own->member.moderator && (caught_up_ || own->presence == Presence::kPresent);
+  return own && !own->member.moderator &&
+         (replica_.caught_up() || own->presence == Presence::kPresent);
 }
 
-bool ControlLog::handle(const Contact& /*from*/, const Unmuted& unmuted) {
-  if (!caught_up_) unmutes_.on_unmuted(unmuted);
+bool Applier::handle(const Contact& /*from*/, const Unmuted& unmuted) {
+  if (!replica_.caught_up()) unmutes_.on_unmuted(unmuted);
   return true;
 }
 
-}  // namespace lanternhall
+}  // namespace lanternhall::control

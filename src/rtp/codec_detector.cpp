@@ -1,4 +1,4 @@
-#include "rtp/codec_witness.h"
+#include "rtp/codec_detector.h"
 
 #include <opus.h>
 
@@ -72,7 +72,7 @@ uint32_t clock_hz(Codec codec, bool video) {
 
 // Nothing in one Opus packet identifies it. But each says how long it lasts, and the next packet's
 // timestamp must agree.
-void CodecWitness::hear(Time now, const Packet& packet) {
+void CodecDetector::hear(Time now, const Packet& packet) {
   if (!is_dynamic(packet.payload_type)) return conclude(static_audio_codec(packet.payload_type));
   if (packet.payload.empty()) return;
   ++packets_heard_;
@@ -91,7 +91,7 @@ void CodecWitness::hear(Time now, const Packet& packet) {
 
 // An encoder may stamp by its sound card's clock, so that single steps are off. Their sum is not,
 // as it is for AAC, whose 1,024 ticks are close to 960.
-void CodecWitness::weigh_step(Time now, const Packet& packet, const Previous& previous) {
+void CodecDetector::weigh_step(Time now, const Packet& packet, const Previous& previous) {
   const int64_t step = static_cast<int32_t>(packet.timestamp - previous.timestamp);
   const int tolerance = previous.opus_ticks / 8;
   const int64_t error = step - previous.opus_ticks;
@@ -116,7 +116,7 @@ void CodecWitness::weigh_step(Time now, const Packet& packet, const Previous& pr
   if (agreements_ >= kOpusProof) conclude(Codec::kOpus);
 }
 
-CodecWitness::Sign CodecWitness::see(const Packet& packet) {
+CodecDetector::Sign CodecDetector::see(const Packet& packet) {
   const bool after_marker = follows_previous(packet) && previous_->marker;
   const bool same_time = previous_ && previous_->timestamp == packet.timestamp;
   if (!same_time) {
@@ -144,7 +144,7 @@ CodecWitness::Sign CodecWitness::see(const Packet& packet) {
   return see_h264(packet, after_marker && same_time);
 }
 
-CodecWitness::Sign CodecWitness::see_h264(const Packet& packet, bool past_marker) {
+CodecDetector::Sign CodecDetector::see_h264(const Packet& packet, bool past_marker) {
   const std::optional<H264Payload> h264 = parse_h264(packet.payload);
   if (!h264 || (!h264->defined && codec_ == Codec::kVp8)) {
     if (codec_ == Codec::kH264) doubt();
@@ -171,7 +171,7 @@ CodecWitness::Sign CodecWitness::see_h264(const Packet& packet, bool past_marker
   return sign_of(*h264);
 }
 
-CodecWitness::Sign CodecWitness::sign_of(const H264Payload& h264) const {
+CodecDetector::Sign CodecDetector::sign_of(const H264Payload& h264) const {
   const bool enters = h264.intra || h264.recovery_point || h264.hides_idr;
   if (h264.idr || (h264.key_unit && enters)) return Sign::kKeyframe;
   if (enters) return Sign::kEntry;
@@ -179,7 +179,7 @@ CodecWitness::Sign CodecWitness::sign_of(const H264Payload& h264) const {
   return h264.key_unit && codec_ == Codec::kH264 ? Sign::kParameters : Sign::kNone;
 }
 
-void CodecWitness::count_entry_points(const H264Payload& h264) {
+void CodecDetector::count_entry_points(const H264Payload& h264) {
   if (h264.recovery_point && std::exchange(had_recovery_point_, true)) {
     refreshes_gradually_ = true;
     idr_pictures_ = 0;
@@ -191,20 +191,20 @@ void CodecWitness::count_entry_points(const H264Payload& h264) {
   }
 }
 
-bool CodecWitness::frame_ended() const {
+bool CodecDetector::frame_ended() const {
   return previous_ && previous_->marker && markers_end_frames_ &&
          (codec_ != Codec::kH264 || frame_has_slice_);
 }
 
-bool CodecWitness::undecided() const {
+bool CodecDetector::undecided() const {
   return codec_ == Codec::kUnknown && packets_heard_ > 0 && packets_heard_ <= 2 * kOpusProof;
 }
 
-bool CodecWitness::follows_previous(const Packet& packet) const {
+bool CodecDetector::follows_previous(const Packet& packet) const {
   return previous_ && static_cast<uint16_t>(previous_->sequence + 1) == packet.sequence;
 }
 
-void CodecWitness::conclude(Codec codec) {
+void CodecDetector::conclude(Codec codec) {
   if (codec != codec_) {
     profile_and_level_.reset();
     had_recovery_point_ = false;
@@ -214,7 +214,7 @@ void CodecWitness::conclude(Codec codec) {
   doubts_ = 0;
 }
 
-void CodecWitness::doubt() {
+void CodecDetector::doubt() {
   agreements_ = 0;
   if (codec_ != Codec::kDtmf && ++doubts_ >= kDisproof) conclude(Codec::kUnknown);
 }

@@ -1,11 +1,6 @@
-// The part of ControlLog that waits in the lobby, and tells the host who else does.
+#include "core/log/doorstep.h"
 
-#include "core/log/control_log.h"
-
-namespace lanternhall {
-
-using namespace control;
-
+namespace lanternhall::control {
 namespace {
 
 // Under a council of members the keeper's copy of the door may be out of date, so members get this
@@ -25,53 +20,47 @@ Verdict verdict_of(Rejection::Why why) {
 
 }  // namespace
 
-bool ControlLog::shuts_out(MemberId member) const {
-  return caught_up_ &&
-         (guests_.is_unknown(member) || guests_.is_on_trial(member) ||
-          outbox_.waiting_orders().is_uninformed(member) || comes_after_own_meeting(member));
-}
-
-void ControlLog::on_rejected(const Rejection& rejection) {
+void Doorstep::on_rejected(const Rejection& rejection) {
   if (rejection.why == Rejection::Why::kKicked) {
     // A member whose log is behind may not know that the ban was lifted.
     const Position last_join =
-        std::max(replica_.attendance.join_position(), guests().of(replica_.id()).last_join);
+        std::max(replica_.attendance.join_position(), guests_.table().of(replica_.id()).last_join);
     if (last_join > rejection.join) return;
     // This peer has just won an election with the newest log, which will decide on its join. The
     // member that rejects it may be on a fork.
-    if (leader() && !replica_.attendance.has_joined()) return;
-    if (!stopped() && keeper_election_.forks().appeal(Verdict::kKicked))
+    if (role_.leader() && !replica_.attendance.has_joined()) return;
+    if (!role_.is_stopped() && forks_.appeal(Verdict::kKicked))
       return alarm_.no_later_than(replica_.now());
     // If this peer had already seen itself dropped from the join that the kick ends, none of its
     // later requests can have been stored.
     const Account* own = replica_.ledger().account(replica_.id());
-    const bool saw_departure = own && own->boot == replica_.seat().boot &&
+    const bool saw_departure = own && own->boot == replica_.run().boot &&
                                own->presence == Presence::kExpired &&
                                own->incarnation == rejection.join;
-    stop(Verdict::kKicked, saw_departure);
-  } else if (!replica_.attendance.has_joined() && !leader() &&
+    exit_.stop(Verdict::kKicked, saw_departure);
+  } else if (!replica_.attendance.has_joined() && !role_.leader() &&
              !guests_.was_welcomed_within(kMembersLagBy)) {
     rejection.why == Rejection::Why::kMustWait ? on_told_to_wait()
-                                               : stop(verdict_of(rejection.why));
+                                               : exit_.stop(verdict_of(rejection.why));
   }
 }
 
-void ControlLog::on_told_to_wait() {
+void Doorstep::on_told_to_wait() {
   // A peer cannot wait in the lobby if it leads the log itself, or if this run has already been in
   // the call.
-  if (leader() || caught_up_) return stop(Verdict::kMustWait);
+  if (role_.leader() || replica_.caught_up()) return exit_.stop(Verdict::kMustWait);
   if (replica_.attendance.has_joined()) return;  // the answer was late
   guests_.on_told_to_wait();
-  publish();
+  view_.publish();
 }
 
-void ControlLog::on_welcomed() {
+void Doorstep::on_welcomed() {
   guests_.on_welcomed();
-  publish();
+  view_.publish();
 }
 
 // When nobody is in the call, only the keeper can say whether the door is open.
-void ControlLog::follow_keepers_door() {
+void Doorstep::follow_keepers_door() {
   const keeper::Client* client = replica_.keeper.client();
   guests_.on_keepers_door(client && client->in_touch() &&
                           client->view().status == keeper::AccessStatus::kLockedOut);
@@ -84,30 +73,14 @@ void ControlLog::follow_keepers_door() {
   if (status == keeper::AccessStatus::kMustWait) {
     on_told_to_wait();
   } else if (status == keeper::AccessStatus::kShutOut && client->view().link_was_replaced &&
-             guests().has_waited) {
-    stop(Verdict::kReplacedInvite);
+             guests_.table().has_waited) {
+    exit_.stop(Verdict::kReplacedInvite);
   } else if (status == keeper::AccessStatus::kLockedOut) {
     // Only members know whether one who waited was admitted before the lock.
     if (replica_.now() - replica_.started >= kBelieveKeepersLockAfter &&
-        (!guests().has_waited || guests_.has_been_locked_for(kJoinTakesUpTo)))
+        (!guests_.table().has_waited || guests_.has_been_locked_for(kJoinTakesUpTo)))
       on_rejected({Rejection::Why::kLocked});
   }
 }
 
-void ControlLog::on_visitor(const Seat& run, std::string_view name) {
-  if (stopped() || !caught_up_) return;
-  const Errand errand{.from = run, .body = Visit{name}};
-  if (!leader() && replica_.leader.is_heard()) {
-    replica_.post.send_urgently(replica_.leader.id(), errand);
-  } else {
-    handle(replica_.transport.self(), errand);
-    alarm_.no_later_than(replica_.now());
-  }
-}
-
-bool ControlLog::handle(const Contact& from, const Visit& visit) {
-  leader()->on_visit({from.id, from.boot}, visit);
-  return true;
-}
-
-}  // namespace lanternhall
+}  // namespace lanternhall::control

@@ -18,7 +18,7 @@ bool is_dynamic(uint8_t payload_type);
 // Finds the codec of one payload type of one SSRC from its packets, since nothing signals it. It
 // names a codec only on evidence that another would not give, and takes that back on evidence
 // against.
-class CodecWitness {
+class CodecDetector {
  public:
   // What a packet of video shows of its frame.
   enum class Sign : uint8_t {
