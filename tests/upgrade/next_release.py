@@ -39,8 +39,8 @@ EDITS = [
      f"of({_MAJOR}, {_MINOR + 1}, 0)"),
     ("runtime/keeper/store_file.cpp", "format_of(Release /*release*/) { return ",
      f"format_of(Release release) {{ return ({_IS_NEXT}) + "),
-    ("core/log/store/entry.cpp", "rules_of(Release /*release*/) { return Rules::kLatest;",
-     f"rules_of(Release release) {{ return Rules(int(Rules::kLatest) + ({_IS_NEXT}));"),
+    ("core/log/store/entry.cpp", "Rules rules_of(Release release) {",
+     f"@ if ({_IS_NEXT}) return Rules(int(Rules::kLatest) + 1);"),
     ("core/log/store/entry.cpp", "entry.kind < EntryKind::kCount",
      "entry.kind <= EntryKind::kCount"),
     ("core/log/replication/replication.cpp", "void Replication::append(Entry entry) {", """@

@@ -6,7 +6,7 @@
 namespace lanternhall {
 
 // CMakeLists.txt has the same number, for the package.
-Release this_release() { return Release::of(0, 6, 0); }
+Release this_release() { return Release::of(0, 6, 1); }
 
 std::string to_string(Release release) {
   constexpr uint64_t kParts = Release::kParts;

@@ -92,9 +92,9 @@ void Entry::head(Entry& self, Decoder& in) {
   extensions(self, in);
 }
 
-// No release since 0.6.0 has added rules. One that does must return the older rules for earlier
-// releases here.
-Rules rules_of(Release /*release*/) { return Rules::kLatest; }
+Rules rules_of(Release release) {
+  return release >= Release::of(0, 6, 1) ? Rules::kFourth : Rules::kThird;
+}
 
 bool bears_on_orders(const Entry& entry) {
   return entry.kind == EntryKind::kKick || entry.kind == EntryKind::kPromote ||

@@ -150,8 +150,9 @@ constexpr size_t settings_of(EntryKind kind) {
 enum class Rules : uint8_t {
   kFirst,   // up to release 0.5.0
   kSecond,  // release 0.5.1
-  kThird,
-  kLatest = kThird,
+  kThird,   // release 0.6.0
+  kFourth,  // release 0.6.1
+  kLatest = kFourth,
 };
 
 // The latest rules that a release knows, as far as this release can tell.
