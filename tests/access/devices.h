@@ -128,6 +128,7 @@ class World final : private RendezvousServer::Output, private keeper::Server::Ou
   // As its own member sees it.
   Device& host();
 
+  void finalise_keeper() { keeper_.finalise(); }
   void empty_the_keepers_disk();
   void keep_chat_for_days(uint32_t days);
   RendezvousCounters server_counters() const { return server_->counters(); }

@@ -58,6 +58,7 @@ class Call {
  public:
   explicit Call(uint64_t seed = 1, const Network& conditions = {})
       : random(seed), network(conditions) {
+    if (std::getenv("LANTERNHALL_FINALISED")) keeper.finalise();
     keeper.start();
   }
 

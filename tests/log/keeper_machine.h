@@ -13,6 +13,8 @@ class KeeperMachine final : private keeper::Server::Output {
   static Address address() { return Address::v4(0x01010101, 1); }
   void start();
   void stop() { server_.stop(); }
+  // From now on, a host may raise its call to the latest rules.
+  void finalise() { server_.finalise(); }
   // It restarts with its disk as it was then. kLongAgo empties that.
   void roll_back_to(Time time);
   void transmit(const Node& from, ByteView datagram);

@@ -79,6 +79,7 @@ Story::Story(const Setting& setting)
       }) {
   call_.set_tap(this);
   if (setting.founder_owns) call_.let_founder_own();
+  if (setting.finalised || std::getenv("LANTERNHALL_FINALISED")) finalise_servers();
 }
 
 Story::~Story() {

@@ -52,6 +52,9 @@ struct Setting {
   Names turn_regions{"home"};  // that then have a server
   bool first_invite = false;  // newcomers have the link that was published, whoever is kicked since
   bool founder_owns = true;   // otherwise the call's owner never comes, so anyone can be kicked
+  // The servers are finalised at this release, so the call gets the latest rules once it has begun.
+  // Otherwise it keeps those of 0.6.0, until finalise_servers().
+  bool finalised = false;
 };
 
 // For a story about members' seats, or one that needs events acknowledged with every server down.
@@ -132,6 +135,7 @@ class Story final : private sim::Tap {
     call_.set_server_up(server, up, disk);
   }
   void pause_servers(Duration length) { call_.pause_servers(length); }
+  void finalise_servers() { call_.servers().finalise(); }
   // From each server's next start.
   void set_keeper_limits(const keeper::Limits& limits) { call_.servers().set_limits(limits); }
   keeper::ServerConfig& keeper_config(size_t server = 0) {

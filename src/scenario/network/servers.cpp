@@ -79,6 +79,12 @@ void Servers::set_limits(const keeper::Limits& limits) {
   }
 }
 
+void Servers::finalise() {
+  for (Machine& machine : machines_) {
+    if (machine.keeper) machine.keeper->finalise();
+  }
+}
+
 keeper::ServerConfig& Servers::keeper_config(size_t server) {
   std::optional<keeper::ModelServer>& keeper = machines_[server].keeper;
   LANTERNHALL_REQUIRE(keeper.has_value());

@@ -26,6 +26,8 @@ class Servers {
   // From each server's next start.
   void set_limits(const keeper::Limits& limits);
   keeper::ServerConfig& keeper_config(size_t server);
+  // From now on, a host may raise its call to the latest rules.
+  void finalise();
   const ServerStatus& status() const { return status_; }
 
   // False if the server is down.

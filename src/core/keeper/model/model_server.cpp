@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/keeper/server/commons.h"
+
 namespace lanternhall::keeper {
 
 ModelServer::ModelServer(ServerConfig config, Server::Output& output, Duration least_sync,
@@ -22,6 +24,9 @@ void ModelServer::start(Time now) {
   ServerConfig config = config_;
   config.wall_clock += now.time_since_epoch();
   config.run_step = Reader(config_.entropy).fixed<uint16_t>();
+  if (!config.commons) config.commons = std::make_shared<Commons>();
+  commons_ = config.commons;
+  commons_->finalised = finalised_;
   config_.restore = config_.has_new_key = false;
   server_.emplace(config, static_cast<Storage&>(*this), output_, now).poll(now);
 }
@@ -51,6 +56,11 @@ void ModelServer::roll_back_to(Time time) {
 void ModelServer::replace_disk(const Batch& whole) {
   synced_ = {{kLongAgo, std::make_shared<Batch>(whole)}};
   roll_back_to(kNever);
+}
+
+void ModelServer::finalise() {
+  finalised_ = this_release();
+  if (commons_) commons_->finalised = finalised_;
 }
 
 void ModelServer::shift_date(Time now, Duration step) {

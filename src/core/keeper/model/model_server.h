@@ -30,6 +30,8 @@ class ModelServer final : private Storage {
   void set_disk_hung(bool hung) { hung_ = hung; }
   void set_pace(Pace pace) { pace_ = pace; }
   void shift_date(Time now, Duration step);
+  // As the operator's `finalise` does. Until then the store is one that release 0.6.0 made.
+  void finalise();
   // Changes to this take effect at the next start.
   ServerConfig& config() { return config_; }
 
@@ -61,6 +63,8 @@ class ModelServer final : private Storage {
   bool failing_ = false;
   bool hung_ = false;
   Pace pace_ = Pace::kKeepingUp;
+  Release finalised_;
+  std::shared_ptr<Commons> commons_;  // of the latest run
 
   Bytes meta_;
   std::vector<Bytes> rows_;
