@@ -78,7 +78,7 @@ void Courier::submit(const Request& request) {
 std::optional<TrafficKey> Courier::key_for(const Name& name, MemberId other) const {
   const CipherSuite& suite = *context_.config.suite;
   const std::optional<Secret> shared =
-      suite.agree_as_identity(context_.config.identity, call_.ledger->account(other)->key);
+      suite.agree_as_identity(context_.config.identity, call_.ledger->device(other)->key);
   if (!shared) return std::nullopt;
   const std::array run{static_cast<uint64_t>(name.author), static_cast<uint64_t>(name.boot)};
   return TrafficKey{suite.hash(suite.derive(*shared, "lanternhall private message"),

@@ -248,7 +248,7 @@ Result<std::string> sign_minutes(const StoredState& stored, const StoredProfile&
   std::optional<Member> own;
   const Replayed log = replayed(stored, profile.member, known_through, [&](const auto& ledger) {
     authority = control::authority_of(profile.member, ledger, config);
-    if (const control::Account* account = ledger.account(profile.member)) own = account->member;
+    if (const control::Device* device = ledger.device(profile.member)) own = device->member;
   });
   if (suite.member_id(key.key) != profile.member) return Failure{"that is another member's key"};
   if (!own || !own->chairs()) return Failure{"only a moderator can sign the minutes"};

@@ -48,7 +48,7 @@ EDITS = [
        append({.kind = EntryKind::kCount, .author = entry.author});"""),
     ("core/membership/ledger.cpp", "if (entry.is_blank) last_blank_ = applied_;", f"""@
      if (entry.kind == EntryKind::kCount) {{
-       Applied event = next_event(EventKind{{200}}, *account(entry.author.member));
+       Applied event = next_event(EventKind{{200}}, *device(entry.author.member));
        event.text = "{NEW_EVENT}";
        return {{Verdict::kAccepted, entry.author.member, event}};
      }}"""),

@@ -27,15 +27,15 @@ bool Applier::restore(const StoredSnapshot& snapshot) {
 
 // A newcomer may have to apply the end of an earlier meeting, but is not shown who was there.
 Position Applier::hidden_through() {
-  if (replica_.ledger().account(replica_.id())) return 0;
+  if (replica_.ledger().device(replica_.id())) return 0;
   const Ledger& whole = replica_.whole_ledger();
-  if (const Account* own = whole.account(replica_.id())) return own->reads_after;
+  if (const Device* own = whole.device(replica_.id())) return own->reads_after;
   return whole.in_session() ? whole.meeting_began() : whole.applied();
 }
 
 // A snapshot may have taken the ledger past entries about this very run.
 void Applier::follow_snapshot() {
-  const Account* own = replica_.ledger().account(replica_.id());
+  const Device* own = replica_.ledger().device(replica_.id());
   const bool names_this_run = !role_.is_stopped() && own && own->boot == replica_.run().boot;
   if (names_this_run && own->may_be_running())
     replica_.attendance.on_own_join_applied(own->incarnation);
@@ -79,7 +79,7 @@ void Applier::apply_committed() {
   const Ledger& ledger = replica_.ledger();
   // A newcomer waits for its own join, which shows which events belong to an earlier meeting.
   if (!replica_.caught_up() && ledger.applied() < replica_.commit() && !role_.leader() &&
-      replica_.host.age() < kHostIsGoneAfter && !replica_.whole_ledger().account(replica_.id())) {
+      replica_.host.age() < kHostIsGoneAfter && !replica_.whole_ledger().device(replica_.id())) {
     return;
   }
   // A committed event comes again at its index even if this disk loses it, so a failing disk delays
@@ -229,7 +229,7 @@ void Applier::follow_deletion(const Entry& order) {
   if (!spares_text) replica_.snapshots.on_meeting_began();
   if (has_shown_events_) {
     replica_.context.driver.notify(ChatDeleted{last_index_deleted_by(order, ledger),
-                                               ledger.account(order.author.member)->member.name});
+                                               ledger.device(order.author.member)->member.name});
   }
 }
 
@@ -237,7 +237,7 @@ bool Applier::mutes_own_microphone(const Entry& entry, const Outcome& outcome) c
   if (entry.kind == EntryKind::kMuteMicrophone) return outcome.subject == replica_.id();
   if (entry.kind != EntryKind::kMuteAll) return false;
   // A run that was dropped comes back with its microphone as it was.
-  const Account* own = replica_.ledger().account(replica_.id());
+  const Device* own = replica_.ledger().device(replica_.id());
   return own && !own->member.moderator &&
          (replica_.caught_up() || own->presence == Presence::kPresent);
 }

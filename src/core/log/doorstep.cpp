@@ -33,7 +33,7 @@ void Doorstep::on_rejected(const Rejection& rejection) {
       return alarm_.no_later_than(replica_.now());
     // If this peer had already seen itself dropped from the join that the kick ends, none of its
     // later requests can have been stored.
-    const Account* own = replica_.ledger().account(replica_.id());
+    const Device* own = replica_.ledger().device(replica_.id());
     const bool saw_departure = own && own->boot == replica_.run().boot &&
                                own->presence == Presence::kExpired &&
                                own->incarnation == rejection.join;
@@ -67,7 +67,7 @@ void Doorstep::follow_keepers_door() {
   if (!client || guests_.was_welcomed_within(kJoinTakesUpTo)) return;
   const keeper::AccessStatus status = client->view().status;
   if (status < keeper::AccessStatus::kShutOut || status > keeper::AccessStatus::kMustWait ||
-      replica_.whole_ledger().account(replica_.id())) {
+      replica_.whole_ledger().device(replica_.id())) {
     return;
   }
   if (status == keeper::AccessStatus::kMustWait) {

@@ -35,7 +35,7 @@ bool Farewells::have_all_others_gone() const {
   const Ledger& ledger = replica_.ledger();
   const auto has_gone = [&](const Member& member) {
     if (member.id == replica_.id() || member.is_service) return true;
-    const BootId run = ledger.account(member.id)->boot;
+    const BootId run = ledger.device(member.id)->boot;
     // It may have come back since, in a run that no host has admitted.
     const Contact* contact = replica_.transport.find(member.id);
     if (contact && contact->boot != run) return false;
@@ -78,8 +78,8 @@ void Farewells::poll(Leader* leader) {
     if (!replica_.ledger().present(run)) continue;
     if (farewell.may_reload) {
       leader->on_goodbye(run);
-    } else if (const Account* account = replica_.whole_ledger().present(run)) {
-      const Bytes leave = packed_leave(run, account->last_request + 1);
+    } else if (const Device* device = replica_.whole_ledger().present(run)) {
+      const Bytes leave = packed_leave(run, device->last_request + 1);
       leader->on_submit({.id = member, .boot = farewell.boot}, {0, leave, true});
     }
   }

@@ -21,7 +21,7 @@ void MeetingEnd::review_isolation() {
 
 // The ledger does not list a run that came back in an outage.
 bool MeetingEnd::is_left_over() const {
-  const Account* own = replica_.ledger().account(replica_.id());
+  const Device* own = replica_.ledger().device(replica_.id());
   return own && replica_.ledger().is_left_over({replica_.id(), own->boot}) &&
          (own->boot == replica_.run().boot || replica_.attendance.has_reentered());
 }
@@ -43,7 +43,7 @@ void MeetingEnd::on_left_over() {
   const Ledger& ledger = replica_.ledger();
   if (role_.is_stopped() || replica_.attendance.is_leaving() || !is_left_over()) return;
   Rejoin rejoin = joiner_.rejoin().value_or(Rejoin{
-      .stayed = true, .lines = replica_.caught_up() ? ledger.account(replica_.id())->lines : 0});
+      .stayed = true, .lines = replica_.caught_up() ? ledger.device(replica_.id())->lines : 0});
   rejoin.ended = ledger.meeting_ended();
   const bool has_company = replica_.isolation.has_kept_company();
   rejoin.stayed &= ledger.roster().find(replica_.id()) && ledger.owes_goodbye(replica_.id()) &&
@@ -60,14 +60,14 @@ void MeetingEnd::on_left_over() {
 // may have gone on talking, and a new child would be sent the last moment of that.
 bool MeetingEnd::comes_after_own_meeting(MemberId member) const {
   constexpr Duration kMediaLingersFor = 600ms;  // sound stays playable for 400 ms of that
-  const Account* account = replica_.ledger().account(member);
+  const Device* device = replica_.ledger().device(member);
   // After so long with no host, this peer cannot know that a newcomer has not come to a later
   // meeting.
-  if (!account)
+  if (!device)
     return !replica_.isolation.has_kept_company() ||
            replica_.host.age() > keeper::kMeetingEndsAfter;
   return replica_.now() - kMediaLingersFor < switched_off_at_ &&
-         account->reads_after >= replica_.ledger().meeting_ended();
+         device->reads_after >= replica_.ledger().meeting_ended();
 }
 
 }  // namespace lanternhall::control

@@ -142,7 +142,7 @@ void Outbox::offer(const Submit& submit, const OfferTimer& timer) {
   // The keeper knows nothing of grants, and elects whoever has the link.
   if (const Ledger& ledger = replica_.ledger(); ledger.demands_grants() &&
                                                 replica_.leader.id() != kNobody &&
-                                                !ledger.account(replica_.leader.id()))
+                                                !ledger.device(replica_.leader.id()))
     return;
   const MemberId parent = replica_.tree.parent();
   // A new root is most likely being elected host, so it gets the requests before it has said so.

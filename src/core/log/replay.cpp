@@ -44,8 +44,8 @@ std::optional<OrderApplied> unindexed_order(const Ledger& ledger, const Entry& e
                                             const Outcome& outcome, DoorState door_before) {
   if (outcome.verdict != Verdict::kAccepted || outcome.event) return std::nullopt;
   const auto name_of = [&](MemberId member) {
-    const Account* account = ledger.account(member);
-    return account ? account->member.name : "";
+    const Device* device = ledger.device(member);
+    return device ? device->member.name : "";
   };
   const auto order = [&](OrderApplied::Kind kind, uint64_t through = 0) {
     return OrderApplied{kind, name_of(entry.author.member), name_of(outcome.subject), entry.time_ms,
@@ -66,8 +66,8 @@ std::optional<OrderApplied> unindexed_order(const Ledger& ledger, const Entry& e
   return std::nullopt;
 }
 
-std::optional<Account> Replay::run(const StoredState& stored, std::vector<StoredSnapshot> starts,
-                                   Position through, MemberId member) const {
+std::optional<Device> Replay::run(const StoredState& stored, std::vector<StoredSnapshot> starts,
+                                  Position through, MemberId member) const {
   Offline offline;
   Context context{.driver = offline, .random = Random(0)};
   Ledger ledger(offline);
@@ -88,7 +88,7 @@ std::optional<Account> Replay::run(const StoredState& stored, std::vector<Stored
     const LogStore store(context, stretch_after(start, stored));
     while (store.failure().empty() && ledger.applied() < std::min(store.last(), through)) {
       const Entry entry = store.entry_at(ledger.applied() + 1);
-      const bool was_stranger = ledger.account(member) == nullptr;
+      const bool was_stranger = ledger.device(member) == nullptr;
       const std::optional<Event> event = apply(ledger, entry);
       if (on_grant && entry.kind == EntryKind::kJoin && entry.author.member == member)
         on_grant(entry.grant);
@@ -100,14 +100,14 @@ std::optional<Account> Replay::run(const StoredState& stored, std::vector<Stored
       // Under the rules of 0.5.0, whoever had not said goodbye came back with no event.
       if (applied ? !applied->begins_meeting : entry.kind != EntryKind::kJoin) continue;
       for (const Member& present : ledger.roster().members()) {
-        if (!present.is_service && ledger.account(present.id)->incarnation > ledger.meeting_began())
+        if (!present.is_service && ledger.device(present.id)->incarnation > ledger.meeting_began())
           on_present(present.name);
       }
     }
   }
   if (on_end) on_end(ledger);
-  const Account* account = ledger.account(member);
-  return account ? std::optional(*account) : std::nullopt;
+  const Device* device = ledger.device(member);
+  return device ? std::optional(*device) : std::nullopt;
 }
 
 }  // namespace lanternhall::control

@@ -29,10 +29,10 @@ struct Replay {
   std::function<void(const Ledger&)> on_end;
 
   // `starts` are the snapshots that follow the log's gaps, oldest first. A stretch of the log is
-  // skipped if it has no such snapshot, or is damaged. Returns that member's account as it is at
+  // skipped if it has no such snapshot, or is damaged. Returns that member's device as it is at
   // the end.
-  std::optional<Account> run(const StoredState& stored, std::vector<StoredSnapshot> starts,
-                             Position through, MemberId member) const;
+  std::optional<Device> run(const StoredState& stored, std::vector<StoredSnapshot> starts,
+                            Position through, MemberId member) const;
 };
 
 }  // namespace lanternhall::control

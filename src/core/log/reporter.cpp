@@ -77,7 +77,7 @@ bool Reporter::awaits_earlier_host() const {
 void Reporter::on_transfer_applied(const Entry& record) {
   const Term term = replica_.store.term_at(replica_.ledger().applied());
   if (record.targets.empty() || reported_term_ == 0 || term <= reported_term_) return;
-  if (const Account* host = replica_.ledger().account(record.targets[0]))
+  if (const Device* host = replica_.ledger().device(record.targets[0]))
     replica_.host.on_begun({host->member.id, host->boot}, term);
   report_host(record.targets[0], term);
 }

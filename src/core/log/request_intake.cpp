@@ -72,7 +72,7 @@ bool RequestIntake::handle(const Contact& from, const Submit& submit) {
   if (!role_.leader()) return true;
   event_push_.note_commit(from.id, submit.commit);
   // If the sender still offers a request that has been applied, it has missed the news of that.
-  const Account* author = replica_.ledger().present({from.id, from.boot});
+  const Device* author = replica_.ledger().present({from.id, from.boot});
   const std::optional<Entry> oldest = decode(Reader(submit.requests).blob());
   if (author && oldest &&
       (is_order(oldest->kind) ? !replica_.ledger().awaits(*oldest)

@@ -54,7 +54,7 @@ void Role::check() const {
 // them.
 bool Role::shows_roster() const {
   return replica_.attendance.is_current() ||
-         (last_led_ != 0 && replica_.ledger().account(replica_.id()));
+         (last_led_ != 0 && replica_.ledger().device(replica_.id()));
 }
 
 const Roster& Role::roster() const {

@@ -12,9 +12,9 @@
 
 namespace lanternhall::control {
 
-const Account* Ledger::device_of(std::string_view account) const {
-  const Account* last = nullptr;
-  for (const auto& [id, each] : accounts_) {
+const Device* Ledger::device_of(std::string_view account) const {
+  const Device* last = nullptr;
+  for (const auto& [id, each] : devices_) {
     if (account.empty() || each.member.account != account) continue;
     if (each.presence == Presence::kKicked) return &each;
     if (!last || each.incarnation > last->incarnation) last = &each;
@@ -31,7 +31,7 @@ std::optional<Grant> Ledger::grant_in(std::string_view token, const PublicKey& k
 }
 
 Verdict Ledger::judge_grant(const Entry& join, Duration date) const {
-  const Account* known = account(join.author.member);
+  const Device* known = device(join.author.member);
   const bool has_been_in = known && known->boot == join.author.boot;
   if (join.grant.empty()) {
     if ((known && known->member.appointed()) || (deed_ && join.key == deed_->owner))
@@ -46,16 +46,16 @@ Verdict Ledger::judge_grant(const Entry& join, Duration date) const {
   if (!has_been_in && date > grant->expires) return Verdict::kGrantExpired;
   if (known && !known->member.account.empty() && known->member.account != grant->account)
     return Verdict::kOtherAccount;
-  const Account* other = device_of(grant->account);
+  const Device* other = device_of(grant->account);
   if (!other || other == known) return Verdict::kAccepted;
   if (other->presence == Presence::kKicked) return Verdict::kAccountBanned;
   return other->presence == Presence::kPresent ? Verdict::kAccountPresent : Verdict::kAccepted;
 }
 
-MemberId Ledger::apply_grant(const Entry& join, Account& joined) {
+MemberId Ledger::apply_grant(const Entry& join, Device& joined) {
   Member& member = joined.member;
   const Result<Grant> grant = read_grant(join.grant);
-  const Account* last = grant ? device_of(grant->account) : nullptr;
+  const Device* last = grant ? device_of(grant->account) : nullptr;
   MemberId forgotten = kNobody;
   if (last && last != &joined) {
     member.muted |= last->member.muted;
@@ -76,15 +76,15 @@ MemberId Ledger::apply_grant(const Entry& join, Account& joined) {
   return forgotten;
 }
 
-void Ledger::demote(Account& subject, const Entry& order) {
+void Ledger::demote(Device& subject, const Entry& order) {
   subject.member.moderator = subject.member.by_grant = false;
   subject.demoted_ms = std::max<uint64_t>(order.time_ms, 1);
 }
 
 Bytes Ledger::encode_grants() const {
-  Bytes bytes(accounts_.size() * (kMaxNameBytes + sizeof(Account)));
+  Bytes bytes(devices_.size() * (kMaxNameBytes + sizeof(Device)));
   Writer out(bytes);
-  for (const auto& [id, each] : accounts_) {
+  for (const auto& [id, each] : devices_) {
     if (!each.member.account.empty() || each.demoted_ms != 0 || each.member.is_service)
       Encoder{out}(id, std::string_view(each.member.account), each.member.is_service,
                    each.member.by_grant, each.demoted_ms);
@@ -96,9 +96,9 @@ Bytes Ledger::encode_grants() const {
 bool Ledger::restore_grants(ByteView bytes) {
   Reader in(bytes);
   while (in.ok() && in.remaining() > 0) {
-    const auto found = accounts_.find(in.fixed<MemberId>());
-    if (found == accounts_.end()) return false;
-    Account& each = found->second;
+    const auto found = devices_.find(in.fixed<MemberId>());
+    if (found == devices_.end()) return false;
+    Device& each = found->second;
     each.member.account = in.text();
     Decoder{in}(each.member.is_service, each.member.by_grant, each.demoted_ms);
     if (each.member.account.size() > kMaxNameBytes) return false;

@@ -14,24 +14,24 @@ const Roster& CallView::roster() const {
 control::Position CallView::last_answer() const { return ledger ? ledger->last_answer() : 0; }
 
 bool CallView::joined_before(const control::RunId& run, MemberId member) const {
-  const control::Account* first = ledger->present(run);
-  const control::Account* second = ledger->account(member);
+  const control::Device* first = ledger->present(run);
+  const control::Device* second = ledger->device(member);
   return first && second && first->incarnation < second->incarnation;
 }
 
 std::vector<std::string> CallView::banned() const {
   std::vector<std::string> names;
   if (!shows_roster) return names;
-  for (const auto& [id, account] : ledger->accounts()) {
-    if (account.presence == control::Presence::kKicked) names.push_back(account.member.name);
+  for (const auto& [id, device] : ledger->devices()) {
+    if (device.presence == control::Presence::kKicked) names.push_back(device.member.name);
   }
   std::ranges::sort(names);
   return names;
 }
 
 const Member* CallView::moderator(MemberId member) const {
-  const control::Account* account = shows_roster ? ledger->moderator(member) : nullptr;
-  return account ? &account->member : nullptr;
+  const control::Device* device = shows_roster ? ledger->moderator(member) : nullptr;
+  return device ? &device->member : nullptr;
 }
 
 bool CallView::may_share(MemberId member) const {
@@ -43,8 +43,8 @@ bool CallView::is_in_audience(MemberId member) const {
 }
 
 bool CallView::awaits_join(const control::RunId& run) const {
-  const control::Account* account = ledger->account(run.member);
-  return account && account->boot != run.boot;
+  const control::Device* device = ledger->device(run.member);
+  return device && device->boot != run.boot;
 }
 
 bool CallView::silences(MemberId member) const {
@@ -53,9 +53,9 @@ bool CallView::silences(MemberId member) const {
 
 bool CallView::is_of_earlier_meeting(MemberId speaker, MemberId listener) const {
   const control::Position ended = ledger->meeting_ended();
-  const control::Account* theirs = ended != 0 ? ledger->account(speaker) : nullptr;
+  const control::Device* theirs = ended != 0 ? ledger->device(speaker) : nullptr;
   if (!theirs || !theirs->may_be_running() || theirs->incarnation > ended) return false;
-  const control::Account* own = ledger->account(listener);
+  const control::Device* own = ledger->device(listener);
   return !own || own->incarnation > ended;
 }
 
@@ -64,9 +64,9 @@ Succession CallView::succession_of(MemberId member, uint32_t run) const {
 }
 
 control::Position CallView::last_mute(MemberId member, uint32_t run, bool of_sound) const {
-  const control::Account* account = ledger->account(member);
-  if (!account || static_cast<uint32_t>(account->boot) != run) return 0;
-  return std::max(ledger->last_mute(member), of_sound ? account->microphone_muted : 0);
+  const control::Device* device = ledger->device(member);
+  if (!device || static_cast<uint32_t>(device->boot) != run) return 0;
+  return std::max(ledger->last_mute(member), of_sound ? device->microphone_muted : 0);
 }
 
 }  // namespace lanternhall

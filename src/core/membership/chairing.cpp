@@ -10,20 +10,20 @@ DoorState Ledger::door() const {
 }
 
 bool Ledger::may_chat(MemberId member) const {
-  const Account* found = account(member);
+  const Device* found = device(member);
   const bool chairs =
       found && (rules_ == Rules::kFirst ? found->member.moderator : found->member.chairs());
   return !proceedings_.only_moderators_chat || chairs;
 }
 
 bool Ledger::may_share(MemberId member) const {
-  const Account* found = account(member);
+  const Device* found = device(member);
   return !proceedings_.only_moderators_share || (found && found->member.chairs());
 }
 
 bool Ledger::may_speak(MemberId member) const {
   if (proceedings_.speech_limited_by == kNobody || proceedings_.floor.contains(member)) return true;
-  const Account* found = account(member);
+  const Device* found = device(member);
   return found && found->member.chairs();
 }
 
@@ -61,7 +61,7 @@ Verdict Ledger::judge_answer(const Entry& order) const {
   return visitor && visitor->name == order.name ? Verdict::kAccepted : Verdict::kNotWaiting;
 }
 
-Applied Ledger::apply_to_meeting(const Entry& request, const Account& author) {
+Applied Ledger::apply_to_meeting(const Entry& request, const Device& author) {
   const bool on = request.setting != 0;
   const auto event = [&](EventKind kind, std::string_view text = {}) {
     Applied applied = next_event(kind, author);
@@ -72,7 +72,7 @@ Applied Ledger::apply_to_meeting(const Entry& request, const Account& author) {
     Applied applied = next_event(kind, author);
     applied.subject = subject;
     applied.target = name;
-    if (const Account* known = account(subject)) applied.target_account = known->member.account;
+    if (const Device* known = device(subject)) applied.target_account = known->member.account;
     return applied;
   };
   const bool has_account = has_target(request.kind) && !answers_visitor(request.kind);
@@ -87,10 +87,10 @@ Applied Ledger::apply_to_meeting(const Entry& request, const Account& author) {
       return on ? event(EventKind::kHandRaised)
                 : event_about(EventKind::kHandLowered, subject.id, subject.name);
     case EntryKind::kMuteMicrophone:
-      if (rules_ > Rules::kFirst) accounts_[subject.id].microphone_muted = applied_;
+      if (rules_ > Rules::kFirst) devices_[subject.id].microphone_muted = applied_;
       return event_about(EventKind::kMuteMicrophone, subject.id, subject.name);
     case EntryKind::kMuteAll:
-      for (auto& [id, each] : accounts_) {
+      for (auto& [id, each] : devices_) {
         if (rules_ > Rules::kFirst && each.may_be_running() && !each.member.moderator)
           each.microphone_muted = applied_;
       }

@@ -156,13 +156,13 @@ Reason explain(Verdict verdict) {
   }
 }
 
-const Account* Ledger::account(MemberId member) const {
-  const auto found = accounts_.find(member);
-  return found == accounts_.end() ? nullptr : &found->second;
+const Device* Ledger::device(MemberId member) const {
+  const auto found = devices_.find(member);
+  return found == devices_.end() ? nullptr : &found->second;
 }
 
-const Account* Ledger::present(const RunId& run) const {
-  const Account* found = account(run.member);
+const Device* Ledger::present(const RunId& run) const {
+  const Device* found = device(run.member);
   const bool in_call = found && found->presence == Presence::kPresent && found->boot == run.boot;
   return in_call ? found : nullptr;
 }
@@ -178,7 +178,7 @@ const RefusedRun* Ledger::refused(const RunId& run) const {
 }
 
 Succession Ledger::succession_of(MemberId member, uint32_t run) const {
-  const Account* known = account(member);
+  const Device* known = device(member);
   if (known && static_cast<uint32_t>(known->boot) == run) return Succession::kPresent;
   const bool is_replaced = std::ranges::any_of(replaced_, [&](const ReplacedRun& each) {
     return each.run.member == member && static_cast<uint32_t>(each.run.boot) == run;
@@ -196,9 +196,9 @@ std::optional<TransferTicket> Ledger::crown_of(MemberId member) const {
   return found == crowns_.end() ? std::nullopt : std::optional(found->second);
 }
 
-const Account* Ledger::target_of(const Entry& order) const {
+const Device* Ledger::target_of(const Entry& order) const {
   if (order.names_account) {
-    const Account* device = device_of(order.name);
+    const Device* device = device_of(order.name);
     const bool fits =
         device && (device->presence == Presence::kKicked) == (order.kind == EntryKind::kUnban);
     // The keeper accepts these orders only for the exact identity that their author has signed.
@@ -208,40 +208,40 @@ const Account* Ledger::target_of(const Entry& order) const {
     return fits && (!is_endorsed || order.targets.contains(device->member.id)) ? device : nullptr;
   }
   if (order.kind == EntryKind::kUnban) {
-    const Account* meant = order.targets.empty() ? nullptr : account(order.targets[0]);
+    const Device* meant = order.targets.empty() ? nullptr : device(order.targets[0]);
     return meant && meant->presence == Presence::kKicked ? meant : nullptr;
   }
   if (!order.targets.empty()) {
-    const Account* meant = account(order.targets[0]);
+    const Device* meant = device(order.targets[0]);
     if (!meant || meant->presence == Presence::kKicked) return nullptr;
     return order.kind != EntryKind::kPromote || meant->presence == Presence::kPresent ? meant
                                                                                       : nullptr;
   }
-  if (const Member* member = roster_.find(order.name)) return account(member->id);
+  if (const Member* member = roster_.find(order.name)) return device(member->id);
   if (!order.follows_name || order.kind == EntryKind::kPromote) return nullptr;
-  const Account* gone = last_named([&](std::string_view name) { return name == order.name; });
+  const Device* gone = last_named([&](std::string_view name) { return name == order.name; });
   return gone && gone->presence != Presence::kKicked ? gone : nullptr;
 }
 
 bool Ledger::is_owed_invite(MemberId member) const {
-  const Account* found = account(member);
+  const Device* found = device(member);
   return found && found->presence != Presence::kKicked &&
          (found->keeps_name() || present_at_replacement_.contains(member));
 }
 
 bool Ledger::has_lapsed(MemberId member) const {
-  const Account* found = account(member);
+  const Device* found = device(member);
   return secret_ && found && found->presence == Presence::kLeft && !is_owed_invite(member) &&
          !gone_since_replacement_.contains(member);
 }
 
 bool Ledger::may_read(MemberId member) const {
-  const Account* found = account(member);
+  const Device* found = device(member);
   return found && found->presence != Presence::kKicked && !has_lapsed(member);
 }
 
 Position Ledger::left_to_keeper(MemberId member) const {
-  const Account* found = account(member);
+  const Device* found = device(member);
   return std::max(found ? found->reads_after : meeting_began_,
                   last_blank_ > deleted_through_ ? last_blank_ : 0);
 }
@@ -255,7 +255,7 @@ bool Ledger::may_read_to_its_removal(MemberId member) const {
 }
 
 Verdict Ledger::judge_join(const Entry& join) const {
-  const Account* known = account(join.author.member);
+  const Device* known = device(join.author.member);
   if (known && known->presence == Presence::kKicked) return Verdict::kKicked;
   const bool is_owner = deed_ && (join.key == deed_->owner || join.author.member == deed_->founder);
   if (known ? known->member.relay_only != join.relay_only : join.relay_only && is_owner)
@@ -280,7 +280,7 @@ Verdict Ledger::judge_join(const Entry& join) const {
 
 Verdict Ledger::judge(const Entry& entry) const {
   if (entry.kind == EntryKind::kJoin) return judge_join(entry);
-  const Account* author = author_of(entry);
+  const Device* author = author_of(entry);
   if (!author) return Verdict::kOutOfTurn;
   if (entry.token == Entry::kRetry || (is_order(entry.kind) && judged_orders_.is_retry(entry)))
     return Verdict::kRepeated;
@@ -304,7 +304,7 @@ Verdict Ledger::judge(const Entry& entry) const {
   if (entry.payload.size() > kMaxTitleBytes) return Verdict::kMalformed;
   if (!has_target(entry.kind)) return Verdict::kAccepted;
   if (answers_visitor(entry.kind)) return judge_answer(entry);
-  const Account* target = target_of(entry);
+  const Device* target = target_of(entry);
   if (entry.kind == EntryKind::kUnban) return target ? Verdict::kAccepted : Verdict::kNotBanned;
   if (!target) return Verdict::kNoSuchMember;
   if (entry.kind == EntryKind::kPromote && target->member.relay_only) return Verdict::kOnlyRelays;
@@ -364,7 +364,7 @@ Outcome Ledger::apply_undated(const Entry& entry) {
   if (entry.kind == EntryKind::kWaiting || entry.kind == EntryKind::kStoppedWaiting) {
     if (entry.kind == EntryKind::kStoppedWaiting) {
       lobby_.give_up(entry.author);
-    } else if (door() == DoorState::kLobby && !account(entry.author.member)) {
+    } else if (door() == DoorState::kLobby && !device(entry.author.member)) {
       lobby_.enter(entry.author, entry.name, entry.number == 1);
     }
     return {};
@@ -382,7 +382,7 @@ Outcome Ledger::apply_undated(const Entry& entry) {
   if (entry.kind == EntryKind::kRefusal) return apply_refusal(entry);
   if (entry.kind == EntryKind::kCarriedKick) return apply_carried_kick(entry.author.member);
   if (rules_ >= Rules::kThird && is_order(entry.kind)) return apply_order(entry);
-  const Account* author = present(entry.author);
+  const Device* author = present(entry.author);
   if (!author) return {Verdict::kOutOfTurn};
   if (is_request(entry.kind)) {
     if (entry.number != author->last_request + 1) return {Verdict::kOutOfTurn};
@@ -393,7 +393,7 @@ Outcome Ledger::apply_undated(const Entry& entry) {
     return apply_request(entry);
   }
   if (entry.number != author->incarnation) return {Verdict::kOutOfTurn};
-  Account& expired = accounts_[entry.author.member];
+  Device& expired = devices_[entry.author.member];
   if (rules_ >= Rules::kThird && in_session() && !has_said_goodbye(expired.member.id) &&
       !expired.member.is_service)
     owe_goodbye_.insert(expired.member.id);
@@ -423,20 +423,20 @@ Outcome Ledger::apply_join(const Entry& join) {
   Outcome outcome{judge_join(join), join.author.member};
   if (outcome.verdict != Verdict::kAccepted) return outcome;
   if (deed_ && join.key == deed_->owner) owner_ = join.author.member;
-  const bool is_first_join = !account(join.author.member);
+  const bool is_first_join = !device(join.author.member);
   const bool creator =
-      deed_ ? is_first_join && join.author.member == deed_->founder : accounts_.empty();
+      deed_ ? is_first_join && join.author.member == deed_->founder : devices_.empty();
   const bool restarted = roster_.find(join.author.member) != nullptr;
   // A meeting begins with its first person, since services may have been waiting for days.
   if (rules_ > Rules::kFirst &&
       (roster_.members().empty() || (!join.is_service && !restarted && !roster_.has_people())))
     proceedings_.first_index = last_index_ + 1;
-  Account& joined = accounts_[join.author.member];
+  Device& joined = devices_[join.author.member];
   joined.member.id = join.author.member;
   joined.member.relay_only = join.relay_only;
   if (joined.member.name != join.name) rename(joined, join.name);
   for (const MemberId id : join.targets) {
-    if (account(id) && !roster_.find(id)) lost_their_names_.insert(id);
+    if (device(id) && !roster_.find(id)) lost_their_names_.insert(id);
   }
   lost_their_names_.erase(join.author.member);
   owe_goodbye_.erase(join.author.member);
@@ -467,40 +467,40 @@ Outcome Ledger::apply_join(const Entry& join) {
     outcome.event = next_event(EventKind::kRecording, joined);
     outcome.event->text = kSwitchWords[0];
   }
-  if (accounts_.size() > kMostAccounts && outcome.forgotten == kNobody)
+  if (devices_.size() > kMostAccounts && outcome.forgotten == kNobody)
     outcome.forgotten = forget_longest_gone();
   return outcome;
 }
 
-void Ledger::rename(Account& account, std::string_view name) {
-  Member& member = account.member;
+void Ledger::rename(Device& device, std::string_view name) {
+  Member& member = device.member;
   std::erase_if(former_names_, [&](const FormerName& former) {
     return former.member == member.id && former.name == name;
   });
   if (!member.name.empty()) {
     if (former_names_.size() == kMostFormerNames) former_names_.erase(former_names_.begin());
-    former_names_.push_back({member.id, account.incarnation, member.name, member.muted});
+    former_names_.push_back({member.id, device.incarnation, member.name, member.muted});
   }
   member.name = name;
 }
 
-void Ledger::begin_run(Account& account, BootId boot) {
-  const RunId run{account.member.id, boot};
+void Ledger::begin_run(Device& device, BootId boot) {
+  const RunId run{device.member.id, boot};
   std::erase_if(replaced_, [&](const ReplacedRun& each) { return each.run == run; });
-  if (account.incarnation != 0) {
+  if (device.incarnation != 0) {
     if (replaced_.size() == kMostReplacedRuns) replaced_.erase(replaced_.begin());
-    replaced_.push_back({{run.member, account.boot}, account.last_request});
+    replaced_.push_back({{run.member, device.boot}, device.last_request});
   }
   last_mutes_.erase(run.member);
   proceedings_.set_recording(run.member, false);
-  account.boot = boot;
-  account.last_request = 0;
-  account.lines = 0;
-  account.microphone_muted = 0;
+  device.boot = boot;
+  device.last_request = 0;
+  device.lines = 0;
+  device.microphone_muted = 0;
 }
 
 Outcome Ledger::apply_crown(const Entry& crown) {
-  if (!crown.targets.empty() && account(crown.targets[0]))
+  if (!crown.targets.empty() && device(crown.targets[0]))
     crowns_[crown.targets[0]] = {crown.author, crown.number};
   return {};
 }
@@ -514,7 +514,7 @@ Outcome Ledger::apply_transfer(const Entry& record) {
 
 Outcome Ledger::apply_succession(const Entry& succession) {
   if (roster_.has_moderator() || !present(succession.author)) return {Verdict::kOutOfTurn};
-  Account& successor = accounts_[succession.author.member];
+  Device& successor = devices_[succession.author.member];
   successor.member.moderator = true;
   publish(successor);
   return {Verdict::kAccepted, successor.member.id};
@@ -522,11 +522,11 @@ Outcome Ledger::apply_succession(const Entry& succession) {
 
 Outcome Ledger::apply_stand_in(const Entry& entry) {
   end_stand_in();
-  const Account* named = present(entry.author);
+  const Device* named = present(entry.author);
   if (!named || named->member.moderator || named->member.relay_only ||
       bound_.contains(named->member.id))
     return {};
-  Account& guest = accounts_[entry.author.member];
+  Device& guest = devices_[entry.author.member];
   guest.member.moderator = guest.member.stand_in = true;
   publish(guest);
   return {Verdict::kAccepted, guest.member.id};
@@ -535,32 +535,32 @@ Outcome Ledger::apply_stand_in(const Entry& entry) {
 void Ledger::end_stand_in() {
   const Member* sitting = roster_.stand_in();
   if (!sitting) return;
-  Account& guest = accounts_[sitting->id];
+  Device& guest = devices_[sitting->id];
   guest.member.moderator = guest.member.stand_in = false;
   publish(guest);
 }
 
-void Ledger::remove(Account& account, Presence why) {
-  if (account.member.stand_in) end_stand_in();
-  if (secret_ && roster_.find(account.member.id)) gone_since_replacement_.insert(account.member.id);
-  proceedings_.set_hand(account.member.id, false);
+void Ledger::remove(Device& device, Presence why) {
+  if (device.member.stand_in) end_stand_in();
+  if (secret_ && roster_.find(device.member.id)) gone_since_replacement_.insert(device.member.id);
+  proceedings_.set_hand(device.member.id, false);
   if (why != Presence::kExpired) {
-    proceedings_.set_recording(account.member.id, false);
-    proceedings_.floor.erase(account.member.id);
-    owe_goodbye_.erase(account.member.id);
+    proceedings_.set_recording(device.member.id, false);
+    proceedings_.floor.erase(device.member.id);
+    owe_goodbye_.erase(device.member.id);
   }
-  said_goodbye_.erase(account.member.id);
-  account.presence = why;
-  const bool was_present = roster_.find(account.member.id) != nullptr;
-  publish(account);
-  end_meeting_if_empty(was_present && !account.member.is_service);
+  said_goodbye_.erase(device.member.id);
+  device.presence = why;
+  const bool was_present = roster_.find(device.member.id) != nullptr;
+  publish(device);
+  end_meeting_if_empty(was_present && !device.member.is_service);
 }
 
 // Applies a kick that was carried over from another history. No moderator of this history gave the
 // order, so applications see a leave.
 Outcome Ledger::apply_carried_kick(MemberId member) {
   Outcome outcome{Verdict::kAccepted, member};
-  Account& kicked = accounts_[member];
+  Device& kicked = devices_[member];
   kicked.member.id = member;
   if (roster_.find(member)) outcome.event = next_event(EventKind::kLeave, kicked);
   remove(kicked, Presence::kKicked);
@@ -574,7 +574,7 @@ Outcome Ledger::apply_refusal(const Entry& refusal) {
 }
 
 Outcome Ledger::apply_request(const Entry& request) {
-  Account& author = accounts_[request.author.member];
+  Device& author = devices_[request.author.member];
   author.last_request = request.number;
   last_answer_ = applied_;
   if (request.kind == EntryKind::kChat) ++author.lines;
@@ -583,7 +583,7 @@ Outcome Ledger::apply_request(const Entry& request) {
 }
 
 Outcome Ledger::carry_out(const Entry& request) {
-  Account& author = accounts_[request.author.member];
+  Device& author = devices_[request.author.member];
   Outcome outcome;
   orders_await_people_ |=
       lasts_for_a_meeting(request.kind) && author.member.is_service && !roster_.has_people();
@@ -608,7 +608,7 @@ Outcome Ledger::carry_out(const Entry& request) {
     deleted_through_ = std::max(deleted_through_, std::min(through, applied_ - 1));
     return outcome;
   }
-  Account& subject = is_order(request.kind) ? accounts_[target_of(request)->member.id] : author;
+  Device& subject = is_order(request.kind) ? devices_[target_of(request)->member.id] : author;
   outcome.subject = subject.member.id;
   switch (request.kind) {
     case EntryKind::kChat:
@@ -652,7 +652,7 @@ Outcome Ledger::carry_out(const Entry& request) {
   return outcome;
 }
 
-void Ledger::apply_muting(const Entry& order, const Account& author, Account& subject) {
+void Ledger::apply_muting(const Entry& order, const Device& author, Device& subject) {
   Member& member = subject.member;
   member.muted = order.kind == EntryKind::kMute;
   if (member.muted) {
@@ -681,19 +681,19 @@ void Ledger::replace_secret(const Entry& order) {
   for (const Member& member : roster_.members()) present_at_replacement_.insert(member.id);
 }
 
-void Ledger::unmute_namesakes(const Entry& order, const Account& author) {
+void Ledger::unmute_namesakes(const Entry& order, const Device& author) {
   if (order.targets.empty()) return;
-  for (auto& [id, account] : accounts_) {
-    if (!account.member.muted || account.presence == Presence::kPresent) continue;
+  for (auto& [id, device] : devices_) {
+    if (!device.member.muted || device.presence == Presence::kPresent) continue;
     const bool listed = order.targets.contains(id) || order.unseen.contains(id);
-    if (!listed && account.member.name != order.name) continue;
-    if (author.member.stand_in && account.member.chairs()) continue;
-    account.member.muted = false;
-    publish(account);
+    if (!listed && device.member.name != order.name) continue;
+    if (author.member.stand_in && device.member.chairs()) continue;
+    device.member.muted = false;
+    publish(device);
   }
 }
 
-Applied Ledger::next_event(EventKind kind, const Account& from) {
+Applied Ledger::next_event(EventKind kind, const Device& from) {
   last_answer_ = applied_;
   return {.index = ++last_index_,
           .kind = kind,
@@ -703,26 +703,26 @@ Applied Ledger::next_event(EventKind kind, const Account& from) {
           .by_service = from.member.is_service};
 }
 
-void Ledger::publish(const Account& account) {
-  const MemberId id = account.member.id;
+void Ledger::publish(const Device& device) {
+  const MemberId id = device.member.id;
   for (FormerName& former : former_names_) {
-    if (former.member == id) former.muted &= account.member.muted;
+    if (former.member == id) former.muted &= device.member.muted;
   }
-  if (!account.member.muted) {
+  if (!device.member.muted) {
     bound_.erase(id);
     outdated_mutes_.erase(id);
   }
   std::erase(roster_.silenced_, id);
-  if (account.member.muted || account.presence == Presence::kKicked) {
+  if (device.member.muted || device.presence == Presence::kKicked) {
     roster_.silenced_.push_back(id);
   }
   std::vector<Member>& members = roster_.members_;
   const auto listed = std::ranges::find(members, id, &Member::id);
   if (listed == members.end()) {
-    if (account.presence == Presence::kPresent) members.push_back(account.member);
+    if (device.presence == Presence::kPresent) members.push_back(device.member);
     roster_.index_.extend(members, &Member::id);
-  } else if (account.presence == Presence::kPresent) {
-    *listed = account.member;
+  } else if (device.presence == Presence::kPresent) {
+    *listed = device.member;
   } else {
     members.erase(listed);
     roster_.index_.rebuild(members, &Member::id);
@@ -733,13 +733,13 @@ void Ledger::publish(const Account& account) {
 // goodbye go first.
 MemberId Ledger::forget_longest_gone() {
   const auto claim = [this](const auto& each) {
-    const Account& account = each.second;
-    const bool gone = account.presence == Presence::kLeft || account.presence == Presence::kExpired;
-    const bool needed = !gone || account.member.muted || account.member.appointed() ||
+    const Device& device = each.second;
+    const bool gone = device.presence == Presence::kLeft || device.presence == Presence::kExpired;
+    const bool needed = !gone || device.member.muted || device.member.appointed() ||
                         (deed_ && each.first == deed_->founder);
-    return std::tuple(needed, account.presence, account.incarnation);
+    return std::tuple(needed, device.presence, device.incarnation);
   };
-  const auto weakest = std::ranges::min_element(accounts_, {}, claim);
+  const auto weakest = std::ranges::min_element(devices_, {}, claim);
   if (std::get<0>(claim(*weakest))) return kNobody;
   const MemberId member = weakest->first;
   forget(member);
@@ -755,12 +755,12 @@ void Ledger::forget(MemberId member) {
   crowns_.erase(member);
   proceedings_.set_recording(member, false);
   std::erase(roster_.silenced_, member);
-  accounts_.erase(member);
+  devices_.erase(member);
 }
 
 StoredSnapshot Ledger::snapshot(Term term) const {
-  constexpr size_t kRoomForEach = 2 * sizeof(Account) + kMaxNameBytes;
-  size_t items = accounts_.size() + former_names_.size() + lobby_.visitors().size() + 4;
+  constexpr size_t kRoomForEach = 2 * sizeof(Device) + kMaxNameBytes;
+  size_t items = devices_.size() + former_names_.size() + lobby_.visitors().size() + 4;
   items += suspended_.size() + warrants().size() + judged_orders_.encode().size() / kRoomForEach;
   items += (encode_grants().size() + (vote_ ? vote_->encode().size() : 0) + title_.size() +
             proceedings_.floor.size() * sizeof(MemberId)) /
@@ -773,12 +773,12 @@ StoredSnapshot Ledger::snapshot(Term term) const {
   Summary summary = summary_;
   summary.end = {term, applied_};
   Encoder{out}(summary, last_index_, secret_, invite_code_);
-  const auto put = [&](const Account& account) {
-    Encoder{out}(account, std::string_view(account.member.name));
+  const auto put = [&](const Device& device) {
+    Encoder{out}(device, std::string_view(device.member.name));
   };
-  for (const Member& member : roster_.members()) put(accounts_.at(member.id));
-  for (const auto& [id, account] : accounts_) {
-    if (account.presence != Presence::kPresent) put(account);
+  for (const Member& member : roster_.members()) put(devices_.at(member.id));
+  for (const auto& [id, device] : devices_) {
+    if (device.presence != Presence::kPresent) put(device);
   }
   write_additions(out);
   snapshot.bytes.resize(out.size());
@@ -786,7 +786,7 @@ StoredSnapshot Ledger::snapshot(Term term) const {
   return snapshot;
 }
 
-// kNobody, with which no account can begin, marks the end of the accounts. Older snapshots end
+// kNobody, with which no device can begin, marks the end of the devices. Older snapshots end
 // there, after the stand-in, or before any of the last four lists.
 void Ledger::write_additions(Writer& out) const {
   const Member* sitting = roster_.stand_in();
@@ -807,7 +807,7 @@ void Ledger::write_additions(Writer& out) const {
   for (const auto& [member, position] : last_mutes_) Encoder{out}(member, position);
   write(bound_);
   Encoder{out}(meeting_began_, deleted_through_, last_blank_);
-  for (const auto& [id, account] : accounts_) Encoder{out}(account.lines, account.reads_after);
+  for (const auto& [id, device] : devices_) Encoder{out}(device.lines, device.reads_after);
   out.varint(crowns_.size());
   for (const auto& [member, ticket] : crowns_) Encoder{out}(member, ticket);
   write(outdated_mutes_);
@@ -818,14 +818,14 @@ void Ledger::write_additions(Writer& out) const {
   Encoder{out}(rules_, sitting_, meeting_ended_, uint64_t{suspended_.size()});
   for (const SuspendedLimits& limits : suspended_) limits.write(out);
   warrants_.write(out);
-  for (const auto& [id, account] : accounts_) Encoder{out}(account.microphone_muted);
+  for (const auto& [id, device] : devices_) Encoder{out}(device.microphone_muted);
   Encoder{out}(chat_days_);
   if (rules_ < Rules::kThird) return;
   const Bytes orders = judged_orders_.encode();
   const Bytes keys = keys_of_absent_moderators();
   std::set<MemberId> relays;
-  for (const auto& [id, account] : accounts_) {
-    if (account.member.relay_only) relays.insert(id);
+  for (const auto& [id, device] : devices_) {
+    if (device.member.relay_only) relays.insert(id);
   }
   const Bytes grants = encode_grants();
   const Bytes vote = vote_ ? vote_->encode() : Bytes{};
@@ -845,8 +845,8 @@ void Ledger::read_additions(Reader& in) {
   if (const auto id = in.fixed<MemberId>(); id != kNobody) {
     const Member* sitting = roster_.find(id);
     if (!sitting || !sitting->moderator) return in.fail();
-    accounts_[id].member.stand_in = true;
-    publish(accounts_[id]);
+    devices_[id].member.stand_in = true;
+    publish(devices_[id]);
   }
   if (in.remaining() == 0) return;
   retired_secrets_.resize(in.varint_up_to(kMostRetiredSecrets));
@@ -858,25 +858,25 @@ void Ledger::read_additions(Reader& in) {
     if (former.name.size() > kMaxNameBytes) in.fail();
   }
   const auto read = [&](std::set<MemberId>& members) {
-    for (uint64_t left = in.varint_up_to(accounts_.size()); left > 0; --left)
+    for (uint64_t left = in.varint_up_to(devices_.size()); left > 0; --left)
       members.insert(in.fixed<MemberId>());
   };
   read(lost_their_names_);
   read(present_at_replacement_);
   if (in.remaining() > 0) read(gone_since_replacement_);
   if (in.remaining() == 0) return;
-  for (uint64_t left = in.varint_up_to(accounts_.size()); left > 0; --left) {
+  for (uint64_t left = in.varint_up_to(devices_.size()); left > 0; --left) {
     const auto member = in.fixed<MemberId>();
     Decoder{in}(last_mutes_[member]);
   }
   if (in.remaining() > 0) read(bound_);
   if (in.remaining() == 0) return;
   Decoder{in}(meeting_began_, deleted_through_, last_blank_);
-  for (auto& [id, account] : accounts_) Decoder{in}(account.lines, account.reads_after);
+  for (auto& [id, device] : devices_) Decoder{in}(device.lines, device.reads_after);
   if (in.remaining() == 0) return;
-  for (uint64_t left = in.varint_up_to(accounts_.size()); left > 0; --left) {
+  for (uint64_t left = in.varint_up_to(devices_.size()); left > 0; --left) {
     const auto member = in.fixed<MemberId>();
-    if (!account(member)) return in.fail();
+    if (!device(member)) return in.fail();
     Decoder{in}(crowns_[member]);
   }
   if (in.remaining() == 0) return;
@@ -893,7 +893,7 @@ void Ledger::read_additions(Reader& in) {
   suspended_.resize(in.varint_up_to(SuspendedLimits::kMostMeetings));
   for (SuspendedLimits& limits : suspended_) limits.read(in);
   warrants_.read(in);
-  for (auto& [id, account] : accounts_) Decoder{in}(account.microphone_muted);
+  for (auto& [id, device] : devices_) Decoder{in}(device.microphone_muted);
   Decoder{in}(chat_days_);
   if (rules_ < Rules::kThird) return;
   ByteView orders;
@@ -909,9 +909,9 @@ void Ledger::read_additions(Reader& in) {
       extension<92>(demands_grants_), extension<93>(proceedings_.speech_limited_by),
       extension<94>(proceedings_.only_moderators_record), extension<95>(proceedings_.floor),
       extension<96>(title), extension<97>(vote), extension<98>(orders_await_people_));
-  for (auto& [id, account] : accounts_) {
-    account.member.relay_only = relays.contains(id);
-    if (account.member.relay_only) publish(account);
+  for (auto& [id, device] : devices_) {
+    device.member.relay_only = relays.contains(id);
+    if (device.member.relay_only) publish(device);
   }
   title_ = title;
   if (!vote.empty()) vote_ = voting::Vote::decode(vote);
@@ -923,11 +923,11 @@ bool Ledger::read(const StoredSnapshot& snapshot) {
   Reader in(snapshot.bytes);
   Decoder{in}(summary_, last_index_, secret_, invite_code_);
   while (in.remaining() > 0 && Reader(in).fixed<MemberId>() != kNobody) {
-    auto account = read_as<Account>(in);
-    account.member.name = in.text();
-    const bool fresh = accounts_.emplace(account.member.id, account).second;
-    if (!fresh || account.member.name.size() > kMaxNameBytes) in.fail();
-    publish(account);
+    auto device = read_as<Device>(in);
+    device.member.name = in.text();
+    const bool fresh = devices_.emplace(device.member.id, device).second;
+    if (!fresh || device.member.name.size() > kMaxNameBytes) in.fail();
+    publish(device);
   }
   if (in.remaining() > 0) read_additions(in);
   applied_ = snapshot.covers;

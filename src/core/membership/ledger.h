@@ -89,9 +89,9 @@ enum class Sitting : uint8_t {
   kLapsed,  // all have gone, or there has been no host for long
 };
 
-// What the ledger knows of one member. It is kept after the member has gone, so that its name,
+// What the ledger knows of one identity. It is kept after the member has gone, so that its name,
 // rights, mutes and kicks outlast an absence.
-struct Account {
+struct Device {
   Member member;
   BootId boot{};
   PublicKey key{};
@@ -129,7 +129,7 @@ struct FormerName {
 };
 
 struct Holder {
-  const Account* account = nullptr;
+  const Device* device = nullptr;
   bool muted_under_it = false;  // it was muted under that name
 };
 
@@ -150,7 +150,7 @@ struct Outcome {
   MemberId subject = kNobody;  // whom it is about
   std::optional<Applied> event;
   bool is_first_join = false;
-  MemberId forgotten = kNobody;  // whose account has made room for a newcomer's
+  MemberId forgotten = kNobody;  // which has made room for a newcomer
 };
 
 // The state that the committed entries add up to: the members and their rights, the orders in
@@ -222,10 +222,10 @@ class Ledger {
   const std::vector<Secret>& retired_secrets() const { return retired_secrets_; }
   // None while the door is open.
   const std::optional<Secret>& invite_code() const { return invite_code_; }
-  const std::map<MemberId, Account>& accounts() const { return accounts_; }
-  const Account* account(MemberId member) const;
+  const std::map<MemberId, Device>& devices() const { return devices_; }
+  const Device* device(MemberId member) const;
   bool is_kicked(MemberId member) const {
-    const Account* found = account(member);
+    const Device* found = device(member);
     return found && found->presence == Presence::kKicked;
   }
   // Nothing in a call from before release 0.6.
@@ -239,13 +239,13 @@ class Ledger {
   bool kick_leaves_door_open() const { return demands_grants_ && !invite_code_; }
   // The identity with which that account of a grant last joined, or one of its identities that is
   // banned.
-  const Account* device_of(std::string_view account) const;
+  const Device* device_of(std::string_view account) const;
   // Members' clocks differ, so only the host passes a `date`, and no stored verdict depends on it.
   Verdict judge_grant(const Entry& join, Duration date = {}) const;
   const std::optional<voting::Vote>& vote() const { return vote_; }
   std::span<const Warrant> warrants() const { return warrants_.all(); }
-  // The account, if this very run of the member is in the call.
-  const Account* present(const RunId& run) const;
+  // The device, if this very run of the member is in the call.
+  const Device* present(const RunId& run) const;
   // Knows only the latest replaced runs, and none from before a snapshot, so no verdict may depend
   // on it.
   const ReplacedRun* replaced(const RunId& run) const;
@@ -259,38 +259,38 @@ class Ledger {
   Position last_mute(MemberId member) const;
   // The request for which the member was last crowned, until it is carried out or called off.
   std::optional<TransferTicket> crown_of(MemberId member) const;
-  // The member's account if it is a moderator or a stand-in, whether or not it is present.
-  const Account* moderator(MemberId member) const;
+  // The member's device if it is a moderator or a stand-in, whether or not it is present.
+  const Device* moderator(MemberId member) const;
   // The order can still get a verdict.
   bool awaits(const Entry& order) const { return !has_judged(order) && !is_too_late_for(order); }
   bool has_judged(const Entry& order) const { return judged_orders_.contains(order); }
   bool is_too_late_for(const Entry& order) const;
   // The member that the order applies to, or null.
-  const Account* target_of(const Entry& order) const;
+  const Device* target_of(const Entry& order) const;
   // Among the members who have ever had a name that `matches`, the one who last joined under it.
   Holder last_holder(const auto& matches) const {
-    const Account* named = last_named(matches);
+    const Device* named = last_named(matches);
     Holder last{named, named && named->member.muted};
     Position joined = named ? named->incarnation : 0;
     for (const FormerName& former : former_names_) {
       if (former.joined < joined || !matches(former.name)) continue;
-      last = {account(former.member), former.muted};
+      last = {device(former.member), former.muted};
       joined = former.joined;
     }
     return last;
   }
   // Among the kicked members who have ever had a name that `matches`, the one who joined last.
-  const Account* last_banned(const auto& matches) const {
-    const Account* last = nullptr;
-    const auto consider = [&](const Account* one, std::string_view name) {
+  const Device* last_banned(const auto& matches) const {
+    const Device* last = nullptr;
+    const auto consider = [&](const Device* one, std::string_view name) {
       if (one && one->presence == Presence::kKicked &&
           (!last || one->incarnation > last->incarnation) && matches(name)) {
         last = one;
       }
     };
-    for (const auto& [id, each] : accounts_) consider(&each, each.member.name);
+    for (const auto& [id, each] : devices_) consider(&each, each.member.name);
     if (last) return last;
-    for (const FormerName& former : former_names_) consider(account(former.member), former.name);
+    for (const FormerName& former : former_names_) consider(device(former.member), former.name);
     return last;
   }
   // The member is entitled to the present invite, although it may hold an earlier one.
@@ -321,11 +321,11 @@ class Ledger {
  private:
   // Like last_holder(), but it goes only by each member's latest name, as the orders in old logs
   // do.
-  const Account* last_named(const auto& matches) const {
-    const Account* last = nullptr;
-    for (const auto& [id, account] : accounts_) {
-      if ((!last || account.incarnation > last->incarnation) && matches(account.member.name))
-        last = &account;
+  const Device* last_named(const auto& matches) const {
+    const Device* last = nullptr;
+    for (const auto& [id, device] : devices_) {
+      if ((!last || device.incarnation > last->incarnation) && matches(device.member.name))
+        last = &device;
     }
     return last;
   }
@@ -335,13 +335,13 @@ class Ledger {
   std::optional<Grant> grant_in(std::string_view token, const PublicKey& key,
                                 std::string_view name) const;
   // Returns the account's last identity, if that is now forgotten.
-  MemberId apply_grant(const Entry& join, Account& joined);
-  static void demote(Account& subject, const Entry& order);
+  MemberId apply_grant(const Entry& join, Device& joined);
+  static void demote(Device& subject, const Entry& order);
   Bytes encode_grants() const;
   bool restore_grants(ByteView bytes);
   bool may_vote(const Member& member) const;
-  Verdict judge_voting(const Entry& request, const Account& author) const;
-  Applied apply_voting(const Entry& request, const Account& author);
+  Verdict judge_voting(const Entry& request, const Device& author) const;
+  Applied apply_voting(const Entry& request, const Device& author);
   std::optional<VoteState> vote_state() const;
   Verdict judge_answer(const Entry& order) const;
   Outcome apply_undated(const Entry& entry);
@@ -353,15 +353,15 @@ class Ledger {
   Outcome apply_stand_in(const Entry& entry);
   Outcome apply_carried_kick(MemberId member);
   Outcome apply_refusal(const Entry& refusal);
-  const Account* author_of(const Entry& request) const;
+  const Device* author_of(const Entry& request) const;
   Outcome apply_request(const Entry& request);
   Outcome apply_order(const Entry& order);
   Outcome carry_out(const Entry& request);
   Bytes keys_of_absent_moderators() const;
   bool restore_keys_of_absent_moderators(ByteView bytes);
   void begin_judging_orders();
-  void apply_muting(const Entry& order, const Account& author, Account& subject);
-  Applied apply_to_meeting(const Entry& request, const Account& author);
+  void apply_muting(const Entry& order, const Device& author, Device& subject);
+  Applied apply_to_meeting(const Entry& request, const Device& author);
   void set_door(DoorState door);
   void apply_mark(const Entry& council);
   void end_meeting(Sitting how);
@@ -369,21 +369,21 @@ class Ledger {
   // A service that came first may wait for people, but not once the last of them has gone.
   void end_meeting_if_empty(bool person_has_gone = false);
   void suspend_limits();
-  void resume_limits(const Account& account);
+  void resume_limits(const Device& device);
   Outcome apply_goodbye(const RunId& run);
   Outcome apply_next_meeting();
-  void apply_rejoin(Account& account, const Rejoin& rejoin);
+  void apply_rejoin(Device& device, const Rejoin& rejoin);
   Outcome apply_end_of_mute(MemberId member);
   Outcome apply_resumed_mute(MemberId member, bool binds);
-  Outcome set_muted_unasked(Account& account, bool muted);
-  Applied next_event(EventKind kind, const Account& from);
-  void begin_run(Account& account, BootId boot);
-  void rename(Account& account, std::string_view name);
+  Outcome set_muted_unasked(Device& device, bool muted);
+  Applied next_event(EventKind kind, const Device& from);
+  void begin_run(Device& device, BootId boot);
+  void rename(Device& device, std::string_view name);
   void replace_secret(const Entry& order);
-  void unmute_namesakes(const Entry& order, const Account& author);
+  void unmute_namesakes(const Entry& order, const Device& author);
   void end_stand_in();
-  void remove(Account& account, Presence why);
-  void publish(const Account& account);
+  void remove(Device& device, Presence why);
+  void publish(const Device& device);
   MemberId forget_longest_gone();
   void forget(MemberId member);
   void write_additions(Writer& out) const;
@@ -392,7 +392,7 @@ class Ledger {
   bool read(const StoredSnapshot& snapshot);
 
   const Verifier* verifier_;
-  std::map<MemberId, Account> accounts_;
+  std::map<MemberId, Device> devices_;
   std::vector<ReplacedRun> replaced_;     // oldest first
   std::vector<RefusedRun> refused_;       // likewise
   std::vector<FormerName> former_names_;  // likewise

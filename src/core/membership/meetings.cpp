@@ -14,7 +14,7 @@
 namespace lanternhall::control {
 
 bool Ledger::is_left_over(const RunId& run) const {
-  const Account* found = account(run.member);
+  const Device* found = device(run.member);
   return found && found->boot == run.boot && found->incarnation < meeting_ended_;
 }
 
@@ -37,9 +37,8 @@ void Ledger::end_meeting(Sitting how) {
   if (rules_ < Rules::kThird || how == Sitting::kEnded || owe_goodbye_.empty()) end_orders();
   if (rules_ == Rules::kFirst) return;
   // The root then accepts no media that a run captured before it learnt that the meeting was over.
-  for (const auto& [id, account] : accounts_) {
-    if (account.may_be_running() && account.incarnation > meeting_ended_)
-      last_mutes_[id] = applied_;
+  for (const auto& [id, device] : devices_) {
+    if (device.may_be_running() && device.incarnation > meeting_ended_) last_mutes_[id] = applied_;
   }
   sitting_ = how;
   meeting_began_ = meeting_ended_ = applied_;
@@ -56,14 +55,14 @@ void Ledger::end_orders() {
   judged_orders_.cut_off(applied_);
   owe_goodbye_.clear();
   outdated_mutes_ = bound_;
-  for (const auto& [id, account] : accounts_) {
-    if (rules_ > Rules::kFirst && account.member.muted) outdated_mutes_.insert(id);
+  for (const auto& [id, device] : devices_) {
+    if (rules_ > Rules::kFirst && device.member.muted) outdated_mutes_.insert(id);
   }
 }
 
 void Ledger::end_meeting_if_empty(bool person_has_gone) {
   const bool is_empty = person_has_gone ? !roster_.has_people() : roster_.members().empty();
-  if (rules_ == Rules::kFirst || accounts_.empty() || !is_empty) return;
+  if (rules_ == Rules::kFirst || devices_.empty() || !is_empty) return;
   end_meeting(Sitting::kLapsed);
   if (rules_ >= Rules::kThird && owe_goodbye_.empty()) end_orders();
 }
@@ -82,27 +81,27 @@ Outcome Ledger::apply_next_meeting() {
   return {};
 }
 
-void Ledger::apply_rejoin(Account& account, const Rejoin& rejoin) {
-  account.last_request = std::max(account.last_request, rejoin.last_request);
-  account.lines = std::max(account.lines, rejoin.lines);
-  if (rejoin.stayed) resume_limits(account);
+void Ledger::apply_rejoin(Device& device, const Rejoin& rejoin) {
+  device.last_request = std::max(device.last_request, rejoin.last_request);
+  device.lines = std::max(device.lines, rejoin.lines);
+  if (rejoin.stayed) resume_limits(device);
   if (rules_ >= Rules::kThird && !rejoin.stayed)
-    judged_orders_.cut_off({account.member.id, account.boot}, meeting_ended_);
+    judged_orders_.cut_off({device.member.id, device.boot}, meeting_ended_);
 }
 
 Outcome Ledger::apply_end_of_mute(MemberId member) {
-  if (outdated_mutes_.erase(member) == 0 || !account(member)) return {Verdict::kOutOfTurn};
-  return set_muted_unasked(accounts_[member], false);
+  if (outdated_mutes_.erase(member) == 0 || !device(member)) return {Verdict::kOutOfTurn};
+  return set_muted_unasked(devices_[member], false);
 }
 
-Outcome Ledger::set_muted_unasked(Account& account, bool muted) {
-  const MemberId member = account.member.id;
-  account.member.muted = muted;
-  publish(account);
+Outcome Ledger::set_muted_unasked(Device& device, bool muted) {
+  const MemberId member = device.member.id;
+  device.member.muted = muted;
+  publish(device);
   // No event is reported if it would be read as being about the name's new holder.
-  if (lost_their_names_.contains(member) || account.presence == Presence::kKicked) return {};
-  Applied event = next_event(muted ? EventKind::kMute : EventKind::kUnmute, account);
-  event.target = account.member.name;
+  if (lost_their_names_.contains(member) || device.presence == Presence::kKicked) return {};
+  Applied event = next_event(muted ? EventKind::kMute : EventKind::kUnmute, device);
+  event.target = device.member.name;
   event.subject = member;
   return {Verdict::kAccepted, member, event};
 }
@@ -113,7 +112,7 @@ Outcome Ledger::set_muted_unasked(Account& account, bool muted) {
 void Ledger::suspend_limits() {
   const SuspendedLimits limits{meeting_ended_, applied_, proceedings_.only_moderators_chat,
                                proceedings_.only_moderators_share};
-  const bool has_mutes = std::ranges::any_of(accounts_, [](const auto& each) {
+  const bool has_mutes = std::ranges::any_of(devices_, [](const auto& each) {
     return each.second.member.muted && each.second.may_be_running();
   });
   if (!limits.only_moderators_chat && !limits.only_moderators_share && !has_mutes) return;
@@ -121,21 +120,21 @@ void Ledger::suspend_limits() {
   suspended_.push_back(limits);
 }
 
-void Ledger::resume_limits(const Account& account) {
+void Ledger::resume_limits(const Device& device) {
   const auto limits = std::ranges::find_if(suspended_, [&](const SuspendedLimits& each) {
-    return each.began < account.incarnation && account.incarnation < each.ended;
+    return each.began < device.incarnation && device.incarnation < each.ended;
   });
-  if (limits == suspended_.end() || account.presence == Presence::kLeft) return;
+  if (limits == suspended_.end() || device.presence == Presence::kLeft) return;
   proceedings_.only_moderators_chat |= limits->only_moderators_chat;
   proceedings_.only_moderators_share |= limits->only_moderators_share;
   suspended_.erase(limits);
 }
 
 Outcome Ledger::apply_resumed_mute(MemberId member, bool binds) {
-  if (!in_session() || !account(member)) return {Verdict::kOutOfTurn};
+  if (!in_session() || !device(member)) return {Verdict::kOutOfTurn};
   if (binds) bound_.insert(member);
   outdated_mutes_.erase(member);
-  Account& muted = accounts_[member];
+  Device& muted = devices_[member];
   if (muted.member.muted) return {};
   last_mutes_[member] = applied_;
   if (muted.member.stand_in) end_stand_in();

@@ -14,13 +14,13 @@ struct TrustingVerifier final : Verifier {
 
 }  // namespace
 
-const Account* Ledger::moderator(MemberId member) const {
-  const Account* found = account(member);
+const Device* Ledger::moderator(MemberId member) const {
+  const Device* found = device(member);
   return found && found->member.moderator && found->presence != Presence::kKicked ? found : nullptr;
 }
 
-const Account* Ledger::author_of(const Entry& request) const {
-  const Account* run = present(request.author);
+const Device* Ledger::author_of(const Entry& request) const {
+  const Device* run = present(request.author);
   const bool outlives_its_run =
       rules_ >= Rules::kThird && is_order(request.kind) && request.is_carried;
   return !run && outlives_its_run ? moderator(request.author.member) : run;
@@ -55,7 +55,7 @@ bool Ledger::is_too_late_for(const Entry& order) const {
                                 order.kind == kDemote;
   if (judged_orders_.has_lapsed(order) || (!outlives_meeting && order.seen < meeting_ended_))
     return true;
-  const Account* author = account(order.author.member);
+  const Device* author = device(order.author.member);
   if (!author || author->boot == order.author.boot || author->incarnation <= order.seen)
     return false;
   const auto has_ordered = [&](EntryKind like) {
@@ -67,7 +67,7 @@ bool Ledger::is_too_late_for(const Entry& order) const {
 }
 
 Outcome Ledger::apply_order(const Entry& order) {
-  const Account* author = author_of(order);
+  const Device* author = author_of(order);
   if (!author || !in_session() || !awaits(order)) return {Verdict::kOutOfTurn};
   const Verdict verdict = judge(order);
   // A forged order must not use up the number of a real one.
@@ -80,9 +80,9 @@ Outcome Ledger::apply_order(const Entry& order) {
   if (verdict != Verdict::kAccepted) return {verdict};
   // The waiting orders of a moderator who is kicked or demoted must not count again after a new
   // promotion.
-  if (const Account* kicked = order.kind == EntryKind::kKick || order.kind == EntryKind::kDemote
-                                  ? target_of(order)
-                                  : nullptr;
+  if (const Device* kicked = order.kind == EntryKind::kKick || order.kind == EntryKind::kDemote
+                                 ? target_of(order)
+                                 : nullptr;
       kicked && kicked->member.moderator)
     judged_orders_.cut_off({kicked->member.id, kicked->boot}, applied_);
   return carry_out(order);
@@ -99,18 +99,17 @@ Outcome Ledger::foresee(Entry order) {
 // The rest of a snapshot has only the keys of those who are present.
 Bytes Ledger::keys_of_absent_moderators() const {
   Bytes bytes;
-  for (const auto& [id, account] : accounts_) {
-    if (account.member.moderator && account.presence != Presence::kPresent)
-      bytes.insert(bytes.end(), account.key.begin(), account.key.end());
+  for (const auto& [id, device] : devices_) {
+    if (device.member.moderator && device.presence != Presence::kPresent)
+      bytes.insert(bytes.end(), device.key.begin(), device.key.end());
   }
   return bytes;
 }
 
 bool Ledger::restore_keys_of_absent_moderators(ByteView bytes) {
   Reader in(bytes);
-  for (auto& [id, account] : accounts_) {
-    if (account.member.moderator && account.presence != Presence::kPresent)
-      Decoder{in}(account.key);
+  for (auto& [id, device] : devices_) {
+    if (device.member.moderator && device.presence != Presence::kPresent) Decoder{in}(device.key);
   }
   return in.ok() && in.remaining() == 0;
 }
@@ -119,8 +118,8 @@ bool Ledger::restore_keys_of_absent_moderators(ByteView bytes) {
 // whole log must not know more than one that started from there.
 void Ledger::begin_judging_orders() {
   judged_orders_.cut_off(applied_);
-  for (auto& [id, account] : accounts_) {
-    if (account.presence != Presence::kPresent) account.key = {};
+  for (auto& [id, device] : devices_) {
+    if (device.presence != Presence::kPresent) device.key = {};
   }
 }
 

@@ -8,7 +8,7 @@ namespace lanternhall::control {
 
 // A run whose unsaved lines may be shown, and the number of its lines that have been applied.
 struct PresentRun {
-  const Account* account = nullptr;
+  const Device* device = nullptr;
   uint64_t lines = 0;
 };
 
@@ -17,13 +17,13 @@ struct PresentRun {
 // is later by having applied the listed run's join, which a replaced run never claims.
 inline std::optional<PresentRun> present_run(const Ledger& ledger, const RunId& run,
                                              Position had_applied) {
-  if (const Account* listed = ledger.present(run)) return PresentRun{listed, listed->lines};
-  const Account* account = ledger.account(run.member);
-  if (!account || account->boot == run.boot || had_applied < account->incarnation ||
-      account->presence == Presence::kLeft || account->presence == Presence::kKicked) {
+  if (const Device* listed = ledger.present(run)) return PresentRun{listed, listed->lines};
+  const Device* device = ledger.device(run.member);
+  if (!device || device->boot == run.boot || had_applied < device->incarnation ||
+      device->presence == Presence::kLeft || device->presence == Presence::kKicked) {
     return std::nullopt;
   }
-  return PresentRun{account};
+  return PresentRun{device};
 }
 
 }  // namespace lanternhall::control

@@ -8,7 +8,7 @@ Targets targets_of(const Request& order, const Ledger& ledger) {
   const auto is_meant = [&](std::string_view name) { return look_alike(name, order.target); };
   Targets targets;
   if (order.kind == RequestKind::kUnban) {
-    if (const Account* banned = ledger.last_banned(is_meant)) targets.push_back(banned->member.id);
+    if (const Device* banned = ledger.last_banned(is_meant)) targets.push_back(banned->member.id);
     return targets;
   }
   if (order.kind == RequestKind::kAdmit || order.kind == RequestKind::kTurnAway) {
@@ -26,7 +26,7 @@ Targets targets_of(const Request& order, const Ledger& ledger) {
     return targets;
   }
   if (!meant && order.kind != RequestKind::kPromote) {
-    if (const Account* last = ledger.last_holder(is_meant).account) meant = &last->member;
+    if (const Device* last = ledger.last_holder(is_meant).device) meant = &last->member;
   }
   if (!meant) return targets;
   targets.push_back(meant->id);
@@ -39,10 +39,10 @@ Targets targets_of(const Request& order, const Ledger& ledger) {
 
 Targets muted_namesakes(std::string_view name, const Targets& besides, const Ledger& ledger) {
   Targets namesakes;
-  for (const auto& [id, account] : ledger.accounts()) {
-    const bool away = account.presence == Presence::kLeft || account.presence == Presence::kExpired;
-    if (away && account.member.muted && !besides.contains(id) && !namesakes.full() &&
-        look_alike(account.member.name, name)) {
+  for (const auto& [id, device] : ledger.devices()) {
+    const bool away = device.presence == Presence::kLeft || device.presence == Presence::kExpired;
+    if (away && device.member.muted && !besides.contains(id) && !namesakes.full() &&
+        look_alike(device.member.name, name)) {
       namesakes.push_back(id);
     }
   }
@@ -57,8 +57,8 @@ std::string_view name_as_held(const Member& member, std::string_view typed, cons
     return false;
   });
   for (const std::string_view spelling : spellings) {
-    const Account* last =
-        ledger.last_holder([&](std::string_view name) { return name == spelling; }).account;
+    const Device* last =
+        ledger.last_holder([&](std::string_view name) { return name == spelling; }).device;
     if (last && last->member.id == member.id) return spelling;
   }
   return member.name;

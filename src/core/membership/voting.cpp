@@ -9,7 +9,7 @@ bool Ledger::may_vote(const Member& member) const {
          vote_->yet_to_vote.contains(voting::Vote::voter(member.id, member.account));
 }
 
-Verdict Ledger::judge_voting(const Entry& request, const Account& author) const {
+Verdict Ledger::judge_voting(const Entry& request, const Device& author) const {
   const bool is_open = vote_ && vote_->is_open;
   if (request.kind == EntryKind::kOpenVote) {
     if (!call_) return Verdict::kNoOwner;
@@ -35,7 +35,7 @@ Verdict Ledger::judge_voting(const Entry& request, const Account& author) const 
              : Verdict::kMalformed;
 }
 
-Applied Ledger::apply_voting(const Entry& request, const Account& author) {
+Applied Ledger::apply_voting(const Entry& request, const Device& author) {
   if (request.kind == EntryKind::kOpenVote) {
     Applied opening = next_event(EventKind::kVoteOpened, author);
     vote_ = {voting::Count(*call_, opening.index, request.payload), applied_};

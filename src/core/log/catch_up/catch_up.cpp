@@ -190,7 +190,7 @@ bool CatchUp::drop_late_snapshot() {
   if (reads_whole_log_ || !snapshot || snapshot->covers.position <= replica_.settled() ||
       (replica_.settled() > 0 && snapshot->follows_gap) ||
       !ledger.restore({snapshot->covers.position, snapshot->bytes}) ||
-      !ledger.account(replica_.id())) {
+      !ledger.device(replica_.id())) {
     return false;
   }
   replica_.keeper.take_reading();
@@ -202,7 +202,7 @@ bool CatchUp::drop_late_snapshot() {
 // until a host has recalled them. A line that was stored without its text would stay so.
 bool CatchUp::drop_withheld_reading() {
   const LogStore& store = replica_.store;
-  const Account* own = replica_.whole_ledger().account(replica_.id());
+  const Device* own = replica_.whole_ledger().device(replica_.id());
   if (!own || replica_.whole_ledger().deed() ||
       store.tag_at(own->reads_after + 2) != TermTag::kUnknown)
     return false;
@@ -291,8 +291,8 @@ void CatchUp::note_other_branch(const KeeperLink::Reading& reading) {
   if (reading.snapshot || position <= 1) kicked_there_.emplace();
   if (Ledger start(replica_.transport);
       reading.snapshot && start.restore({position, reading.snapshot->bytes})) {
-    for (const auto& [id, account] : start.accounts()) {
-      if (account.presence == Presence::kKicked) kicked_there_->insert(id);
+    for (const auto& [id, device] : start.devices()) {
+      if (device.presence == Presence::kKicked) kicked_there_->insert(id);
     }
   }
   bool is_shared = true;

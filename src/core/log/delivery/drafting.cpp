@@ -89,7 +89,7 @@ std::optional<Verdict> aim_at_visitor(Entry& order, const Request& request, cons
 
 std::optional<Verdict> aim_at_account(Entry& order, const Request& request, Knowledge knowledge,
                                       const Ledger& ledger) {
-  const Account* device = ledger.device_of(request.account);
+  const Device* device = ledger.device_of(request.account);
   if (!device && knowledge == Knowledge::kUnsure) return std::nullopt;
   if (!device) return Verdict::kNoSuchMember;
   order.targets.push_back(device->member.id);
@@ -179,9 +179,9 @@ std::optional<Verdict> aim(Entry& order, const Request& request, Targets& meant,
         knowledge == Knowledge::kUnsure && request.target.size() <= kMaxNameBytes;
     return may_be_new ? std::nullopt : std::optional(nobody);
   }
-  // A target without an account is a visitor. The order affects it only if it has joined by the
+  // A target that the ledger lacks is a visitor. The order affects it only if it has joined by the
   // time that the order is applied.
-  const Account* target = ledger.account(targets[0]);
+  const Device* target = ledger.device(targets[0]);
   const std::string_view name =
       target ? name_as_held(target->member, request.target, ledger)
              : std::string_view(ledger.lobby().expected(request.target)->name);

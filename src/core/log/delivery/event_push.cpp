@@ -176,9 +176,9 @@ void EventPush::spread(Position after, Position through) {
     const Entry entry = store.entry_at(position);
     eventful |= entry.kind != EntryKind::kCouncil;
     if (is_order(entry.kind)) order = position;
-    if (const Account* target = leading && is_large && order == position
-                                    ? replica_.ledger().target_of(entry)
-                                    : nullptr) {
+    if (const Device* target = leading && is_large && order == position
+                                   ? replica_.ledger().target_of(entry)
+                                   : nullptr) {
       enlist(target->member.id, after, kRepeatsOfAnOrder).order = order;
     }
     if (!leading || store.term_at(position) != store.term() || entry.author == replica_.run())

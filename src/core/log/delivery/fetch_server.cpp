@@ -34,11 +34,11 @@ std::optional<Position> FetchServer::salvage_after(MemberId member) const {
       replica_.host.age() > kIdlePatience)
     return 0;
   if (!ledger.may_read(member)) return std::nullopt;
-  const Account& account = *ledger.account(member);
-  const bool hosted_last = store.tag_at(store.last()) == tag_of(store.end().term, account.boot);
+  const Device& device = *ledger.device(member);
+  const bool hosted_last = store.tag_at(store.last()) == tag_of(store.end().term, device.boot);
   const bool may_reopen =
-      account.member.appointed() && (hosted_last || replica_.host.age() > kIdlePatience);
-  return may_reopen ? 0 : account.reads_after;
+      device.member.appointed() && (hosted_last || replica_.host.age() > kIdlePatience);
+  return may_reopen ? 0 : device.reads_after;
 }
 
 Holdings FetchServer::answer(MemberId member, const Canvass& canvass) {

@@ -166,7 +166,7 @@ void OrderQueue::give_up_those_not_awaited(bool has_skipped) {
     } else if (has_skipped && (order.is_offered || order.is_spread)) {
       refuse(order, "its answer is among events that are no longer kept", true);
     } else if (ledger.is_too_late_for(entry)) {
-      const Account* own = ledger.account(replica_.id());
+      const Device* own = ledger.device(replica_.id());
       const bool was_demoted = own && own->demoted_ms != 0 && !own->member.moderator;
       refuse(order, explain(was_demoted ? Verdict::kNotModerator : Verdict::kMeetingOver));
     } else {

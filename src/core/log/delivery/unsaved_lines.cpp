@@ -56,7 +56,7 @@ bool UnsavedLines::on_line(MemberId from, const SignedLine& line) {
   if (!run || !ledger.roster().find(id) || !ledger.roster().find(from)) return true;
   if (line.ordinal == held_through(line.author, *run) + 1 && has_room_for(id) &&
       ledger.may_chat(id) && !orders_.kicks(id)) {
-    if (!replica_.transport.verify(run->account->key, signed_part(line), line.signature))
+    if (!replica_.transport.verify(run->device->key, signed_part(line), line.signature))
       return false;
     keep(*run, line);
   }
@@ -90,7 +90,7 @@ void UnsavedLines::on_restart(MemberId member) {
 }
 
 void UnsavedLines::keep(const PresentRun& run, const SignedLine& line) {
-  const Author fresh{run.account->member.name, run.lines};
+  const Author fresh{run.device->member.name, run.lines};
   Author& author = authors_.try_emplace(line.author, fresh).first->second;
   author.had_applied = line.after;
   std::erase_if(author.withheld_from,
@@ -165,16 +165,16 @@ void UnsavedLines::on_applied(const Entry& entry, Verdict verdict) {
 void UnsavedLines::review() {
   const Ledger& ledger = replica_.ledger();
   for (auto& [run, author] : authors_) {
-    const Account* account = ledger.account(run.member);
-    const bool is_listed = account && account->boot == run.boot;
+    const Device* device = ledger.device(run.member);
+    const bool is_listed = device && device->boot == run.boot;
     author.was_listed |= is_listed;
-    while (is_listed && !author.lines.empty() && author.saved < account->lines)
+    while (is_listed && !author.lines.empty() && author.saved < device->lines)
       end_first(author, Fate::kLost, Loss::kForgotten);
     if (is_of_member(run, author)) continue;
     // A run that was dropped, or has yet to join, knocks by itself, so its lines may still be
     // saved. One that has yet to join may even come after a kick, if an unban follows.
     const bool may_come =
-        account && (is_listed ? account->presence == Presence::kExpired : !author.was_listed);
+        device && (is_listed ? device->presence == Presence::kExpired : !author.was_listed);
     if (may_come) doubt(author);
     while (!may_come && !author.lines.empty()) end_first(author, Fate::kLost, Loss::kAuthorGone);
   }

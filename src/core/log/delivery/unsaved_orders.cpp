@@ -79,7 +79,7 @@ bool UnsavedOrders::on_orders(MemberId from, const SignedOrders& orders) {
     if (!order || !is_order(order->kind)) return false;
     if (is_done_with(*order) || holds(*order)) continue;
     const MemberId id = order->author.member;
-    const Account* author = replica_.ledger().moderator(id);
+    const Device* author = replica_.ledger().moderator(id);
     const auto is_theirs = [id](const Held& held) { return held.entry().author.member == id; };
     if (!author || std::ranges::count_if(held_, is_theirs) >= kMostOfAModerator) return true;
     if (!replica_.transport.verify(author->key, signed_part(*order), order->signature))

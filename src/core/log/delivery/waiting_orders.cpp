@@ -34,7 +34,7 @@ void WaitingOrders::try_orders() {
     if (order.kind == EntryKind::kMute && outcome.subject == replica_.id() && !has_told_of(order)) {
       own_mutes_.push_back(
           {.kind = order.kind, .author = order.author, .number = order.number, .seen = order.seen});
-      newly_muted_by_ = later.account(order.author.member)->member.name;
+      newly_muted_by_ = later.device(order.author.member)->member.name;
     }
     if (silences(order)) silenced_.push_back(outcome.subject);
     // An order that is in the log but is not held as unsaved is about to be applied anyway.
@@ -59,12 +59,12 @@ void WaitingOrders::try_orders() {
   std::ranges::sort(silenced_);
   silenced_.erase(std::unique(silenced_.begin(), silenced_.end()), silenced_.end());
   for (const MemberId member : silenced_) {
-    const Account* account = later.account(member);
-    if (account && account->presence == Presence::kKicked) kicked_.push_back(member);
+    const Device* device = later.device(member);
+    if (device && device->presence == Presence::kKicked) kicked_.push_back(member);
   }
   // Each run's newest mute is taken first, which makes its earlier ones needless.
   for (auto order = microphone_mutes.rbegin(); order != microphone_mutes.rend(); ++order) {
-    const Account* author = later.account(order->author.member);
+    const Device* author = later.device(order->author.member);
     if (has_muted_microphone(*order) || !author) continue;
     replica_.store.note_mute_ahead(order->author.boot, order->number);
     replica_.context.driver.notify(MicrophoneMuted{.by = author->member.name});
@@ -104,7 +104,7 @@ void WaitingOrders::report(std::vector<MemberId> ahead) {
   const Ledger& ledger = replica_.ledger();
   std::erase_if(ahead, [&](MemberId id) {
     if (const Member* member = ledger.roster().find(id)) return member->muted;
-    const Account* gone = ledger.account(id);
+    const Device* gone = ledger.device(id);
     const bool rejoins = gone && gone->may_be_running() && ledger.is_left_over({id, gone->boot});
     return !rejoins || std::ranges::count(reported_, id) == 0;
   });
@@ -112,7 +112,7 @@ void WaitingOrders::report(std::vector<MemberId> ahead) {
   ahead.erase(std::unique(ahead.begin(), ahead.end()), ahead.end());
   if (ahead == reported_ && newly_muted_by_.empty()) return;
   UnsavedMutes event{.self_muted_by = std::exchange(newly_muted_by_, {})};
-  for (const MemberId id : ahead) event.names.push_back(ledger.account(id)->member.name);
+  for (const MemberId id : ahead) event.names.push_back(ledger.device(id)->member.name);
   reported_ = std::move(ahead);
   replica_.context.driver.notify(event);
 }

@@ -182,9 +182,9 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
   if (view.status == keeper::AccessStatus::kBanned) return Verdict::kKicked;
   // If this identity hosts alone on another device under another name, this run would be refused.
   // So it must not depose that host first.
-  const Account* own = has_log && view.host.member == replica_.id()
-                           ? replica_.whole_ledger().present({view.host.member, view.host.boot})
-                           : nullptr;
+  const Device* own = has_log && view.host.member == replica_.id()
+                          ? replica_.whole_ledger().present({view.host.member, view.host.boot})
+                          : nullptr;
   if (own && replica_.whole_ledger().roster().members().size() == 1 &&
       own->member.name != replica_.context.config.name && view.host_silence < Turns::kUnableFor) {
     if (replica_.now() - replica_.started > 2 * Turns::kUnableFor && client.in_touch())
@@ -517,9 +517,9 @@ Holdup KeeperElection::holdup() const {
   if (!reopening_.absent().empty()) {
     Holdup holdup{Obstacle::kReopeningWaits, reopening_.absent()};
     for (const MemberId member : shunned_) {
-      const Account* account = replica_.whole_ledger().account(member);
-      if (account && std::ranges::count(holdup.absent, account->member.name) > 0)
-        holdup.being_kicked.push_back(account->member.name);
+      const Device* device = replica_.whole_ledger().device(member);
+      if (device && std::ranges::count(holdup.absent, device->member.name) > 0)
+        holdup.being_kicked.push_back(device->member.name);
     }
     return holdup;
   }

@@ -67,7 +67,7 @@ bool MeetingBoundary::has_restarted_in_time(const Ledger& ledger) const {
 // Anyone who has joined since may have held another meeting, or gone on with that one.
 bool MeetingBoundary::have_all_left(const Ledger& ledger) const {
   const Position left_at = replica_.store.all_left_at();
-  return left_at != 0 && std::ranges::all_of(ledger.accounts(), [&](const auto& each) {
+  return left_at != 0 && std::ranges::all_of(ledger.devices(), [&](const auto& each) {
            return each.second.incarnation <= left_at;
          });
 }
@@ -75,7 +75,7 @@ bool MeetingBoundary::have_all_left(const Ledger& ledger) const {
 Boundary MeetingBoundary::decide(bool backer_has_stayed) {
   review();
   const Ledger& ledger = replica_.whole_ledger();
-  if (ledger.accounts().empty()) return Boundary::kNone;
+  if (ledger.devices().empty()) return Boundary::kNone;
   const bool goes_on = backer_has_stayed || has_stayed(ledger);
   const keeper::Client* client = replica_.keeper.client();
   const bool had_only_services = ledger.keeps_orders_for_the_absent() && client &&
@@ -144,14 +144,14 @@ bool MeetingBoundary::has_read_as_stranger() {
     const std::optional<Entry> entry = decode(read.body);
     return entry && entry->kind == EntryKind::kJoin && entry->author.member == replica_.id();
   };
-  return !replica_.whole_ledger().account(replica_.id()) &&
-         !(reading.snapshot && replica_.ledger_of_reading().account(replica_.id())) &&
+  return !replica_.whole_ledger().device(replica_.id()) &&
+         !(reading.snapshot && replica_.ledger_of_reading().device(replica_.id())) &&
          std::ranges::none_of(reading.entries, is_own_join);
 }
 
 void MeetingBoundary::skip_earlier_events(Position committed) {
   const Ledger& whole = replica_.whole_ledger();
-  if (whole.accounts().empty() || whole.account(replica_.id())) return;
+  if (whole.devices().empty() || whole.device(replica_.id())) return;
   LogStore& store = replica_.store;
   Ledger ledger = replica_.ledger();
   while (ledger.applied() < std::min(committed, store.last()))

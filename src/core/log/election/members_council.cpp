@@ -141,7 +141,7 @@ MembersCouncil::Move MembersCouncil::take_reading(bool may_skip) {
   }
   catch_up_.note_keepers_log_examined();
   if (would_lose_events()) {
-    const Account* own = replica_.whole_ledger().account(replica_.id());
+    const Device* own = replica_.whole_ledger().device(replica_.id());
     if (!store.imported() || !own || !own->member.appointed()) return Move::kStopAsForked;
     return Move::kHoldOut;
   }
@@ -175,7 +175,7 @@ bool MembersCouncil::begins_to_wait_as_stranger() {
   if (replica_.store.last() > 0) return false;
   auto ledger = std::make_unique<Ledger>(replica_.ledger_of_reading());
   keepers_ledger_.reset();
-  if (ledger->seating().members() == 0 || ledger->account(replica_.id())) return false;
+  if (ledger->seating().members() == 0 || ledger->device(replica_.id())) return false;
   catch_up_.note_keepers_log_examined();
   keepers_ledger_ = std::move(ledger);
   replica_.keeper.take_reading();
@@ -196,11 +196,11 @@ Holdup MembersCouncil::holdup() const {
   for (const MemberId id : electors(seating)) {
     const Contact* voter =
         id == replica_.id() ? &replica_.transport.self() : replica_.transport.find(id);
-    const Account* account = ledger.account(id);
+    const Device* device = ledger.device(id);
     if (voter && (id == replica_.id() || now - voter->last_heard < kIdlePatience)) {
       present.add({id, voter->boot}, true, false);
     } else {
-      absent.push_back(account ? account->member.name : "a member");
+      absent.push_back(device ? device->member.name : "a member");
     }
   }
   std::ranges::sort(absent);

@@ -41,9 +41,9 @@ std::vector<std::string> ForkCheck::lost_kicks() const {
   const std::optional<std::set<MemberId>>& kicked_there = catch_up_.kicked_there();
   std::vector<std::string> names;
   if (!kicked_there || replica_.whole_ledger().owner() != replica_.id()) return names;
-  for (const auto& [id, account] : replica_.whole_ledger().accounts()) {
-    if (account.presence == Presence::kKicked && !kicked_there->contains(id))
-      names.push_back(account.member.name);
+  for (const auto& [id, device] : replica_.whole_ledger().devices()) {
+    if (device.presence == Presence::kKicked && !kicked_there->contains(id))
+      names.push_back(device.member.name);
   }
   return names;
 }

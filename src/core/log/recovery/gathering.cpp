@@ -21,7 +21,7 @@ bool has_entry(const Summary& summary, const Ledger& ledger, Position position,
   if (position > summary.end.position || held.term > summary.end.term) return false;
   if (held.term == summary.end.term || history == summary.seating.history) return true;
   const Entry entry = decode_trusted(held.body);
-  const Account* author = ledger.account(entry.author.member);
+  const Device* author = ledger.device(entry.author.member);
   if (!author || author->boot != entry.author.boot) return false;
   if (entry.kind == EntryKind::kJoin) return author->incarnation == position;
   // Another run may have sent its request again in a later history. This one knew it to be done.

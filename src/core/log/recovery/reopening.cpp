@@ -231,13 +231,13 @@ std::vector<std::string> Reopening::absent_from(const Gathering& gathering) cons
     return gathering.answers().contains(id) || collected_.contains(id);
   };
   std::vector<std::string> names;
-  for (const auto& [id, account] : ledger.accounts()) {
+  for (const auto& [id, device] : ledger.devices()) {
     // The end of this log may hold a kick that was never saved, and so kept nobody out.
     const bool kick_waits = std::ranges::count(shunned_, id) > 0;
-    if (id == replica_.id() || (account.presence == Presence::kKicked && !kick_waits)) continue;
-    const bool was_there = account.presence == Presence::kPresent || dropped.contains(id) ||
+    if (id == replica_.id() || (device.presence == Presence::kKicked && !kick_waits)) continue;
+    const bool was_there = device.presence == Presence::kPresent || dropped.contains(id) ||
                            kick_waits || id == last_host;
-    const bool may_have_returned = saw_it_fail ? account.member.appointed() : ledger.may_read(id);
+    const bool may_have_returned = saw_it_fail ? device.member.appointed() : ledger.may_read(id);
     // A member whose kick waits has no links, and so cannot answer. If nobody has hosted since, it
     // holds no more than the last host does.
     const bool is_excused =
@@ -245,13 +245,13 @@ std::vector<std::string> Reopening::absent_from(const Gathering& gathering) cons
     const bool is_missing = (was_there || may_have_returned) && !is_excused && !has_answered(id);
     if (is_missing || gathering.holds_other_branch(id) ||
         (takes_back_ && other_branch_.contains(id)))
-      names.push_back(account.member.name);
+      names.push_back(device.member.name);
   }
   for (const auto& [id, name] : other_branch_) {
-    if (takes_back_ && !ledger.account(id)) names.push_back(name);
+    if (takes_back_ && !ledger.device(id)) names.push_back(name);
   }
   std::ranges::sort(names);
-  if (last_host != kNobody && last_host != replica_.id() && !ledger.account(last_host) &&
+  if (last_host != kNobody && last_host != replica_.id() && !ledger.device(last_host) &&
       !takes_back_ && (!has_answered(last_host) || gathering.holds_other_branch(last_host)))
     names.emplace_back(kUnknownHost);
   return names;

@@ -60,7 +60,7 @@ std::vector<Change> changes_by(const Entry& entry, const Outcome& outcome, const
   std::optional<Change> change = change_by_order(entry, outcome.subject, suite);
   if (!change) return {};
   if (const std::optional<Consent>& consent = entry.consent) {
-    change->endorsement = {ledger.account(entry.author.member)->key, consent->nonce,
+    change->endorsement = {ledger.device(entry.author.member)->key, consent->nonce,
                            consent->signature};
   }
   // At the keeper an unbanned member becomes a stranger, whereas the ledger makes it a guest who
@@ -70,7 +70,7 @@ std::vector<Change> changes_by(const Entry& entry, const Outcome& outcome, const
   if (entry.kind == EntryKind::kKick && ledger.kick_leaves_door_open())
     return {*change, {.kind = Change::Kind::kNoCode}};
   if (entry.kind == EntryKind::kDemote &&
-      ledger.account(outcome.subject)->presence == Presence::kLeft)
+      ledger.device(outcome.subject)->presence == Presence::kLeft)
     return {*change, Change::leave(outcome.subject)};
   return {*change};
 }
@@ -109,22 +109,22 @@ std::vector<Change> access_list(const Ledger& ledger, const PeerConfig& config) 
   std::vector<Change> list;
   // The links that are listed below turn these members into strangers, who keep only their right to
   // read earlier text.
-  for (const auto& [id, account] : ledger.accounts()) {
+  for (const auto& [id, device] : ledger.devices()) {
     if (!ledger.has_lapsed(id)) continue;
     list.insert(list.end(),
-                {Change::meeting(account.reads_after), Change::admit(id), Change::leave(id)});
+                {Change::meeting(device.reads_after), Change::admit(id), Change::leave(id)});
   }
   const std::span retired(ledger.retired_secrets());
   for (const Secret& secret : retired.last(std::min(retired.size(), kMostRetiredLinks)))
     list.push_back(Change::link(suite, secret));
   list.push_back(Change::link(suite, ledger.secret().value_or(config.call_secret)));
-  for (const auto& [id, account] : ledger.accounts()) {
-    list.push_back(Change::meeting(account.reads_after));
-    if (account.presence == Presence::kKicked) list.push_back(Change::ban(id));
+  for (const auto& [id, device] : ledger.devices()) {
+    list.push_back(Change::meeting(device.reads_after));
+    if (device.presence == Presence::kKicked) list.push_back(Change::ban(id));
     if (!ledger.may_read(id)) continue;
     list.push_back(Change::admit(id));
-    if (account.member.appointed()) list.push_back(Change::promote(id));
-    if (account.presence == Presence::kLeft) list.push_back(Change::leave(id));
+    if (device.member.appointed()) list.push_back(Change::promote(id));
+    if (device.presence == Presence::kLeft) list.push_back(Change::leave(id));
   }
   list.push_back(Change::meeting(ledger.meeting_began()));
   if (ledger.demands_grants()) list.push_back({Change::Kind::kDemandGrants});
@@ -160,7 +160,7 @@ std::optional<keeper::Authority> authority_of(MemberId member, const Ledger& led
     member = config.suite->member_id(first->author);
   }
   for (auto last = warrants.rbegin(); last != warrants.rend() && !authority.kicked.full(); ++last) {
-    const Account* target = ledger.account(last->target);
+    const Device* target = ledger.device(last->target);
     if (last->kind == EntryKind::kKick && target && target->presence == Presence::kKicked)
       authority.kicked.push_back(last->target);
   }
@@ -169,10 +169,10 @@ std::optional<keeper::Authority> authority_of(MemberId member, const Ledger& led
 
 std::vector<Change> recalls(const Ledger& ledger, const LogStore& store, const PeerConfig& config) {
   std::vector<Change> changes;
-  for (const auto& [id, account] : ledger.accounts()) {
+  for (const auto& [id, device] : ledger.devices()) {
     // Release 0.5.0 gave its terms no tags, and later releases tag all but a log's first entry.
-    if (ledger.has_lapsed(id) && store.tag_at(account.reads_after + 2) == TermTag::kUnknown)
-      changes.push_back(Change::recall(id, account.reads_after));
+    if (ledger.has_lapsed(id) && store.tag_at(device.reads_after + 2) == TermTag::kUnknown)
+      changes.push_back(Change::recall(id, device.reads_after));
   }
   if (changes.empty()) return changes;
   changes.push_back(Change::recall(kNobody, 0));
@@ -217,8 +217,8 @@ bool is_promoted(MemberId member, const Promotions& promotions, const Ledger& le
   }
   std::set<std::pair<EntryKind, MemberId>> proved;
   const auto has_right = [&](MemberId one) {
-    const Account* account = ledger.account(one);
-    const bool is_banned = account && account->presence == Presence::kKicked &&
+    const Device* device = ledger.device(one);
+    const bool is_banned = device && device->presence == Presence::kKicked &&
                            !proved.contains({EntryKind::kUnban, one});
     return moderates(one, ledger) || (proved.contains({EntryKind::kPromote, one}) && !is_banned);
   };
@@ -245,8 +245,8 @@ bool is_unbanned(MemberId member, const Warrant& order, const Ledger& ledger,
 }
 
 bool moderates(MemberId member, const Ledger& ledger) {
-  const Account* account = ledger.account(member);
-  return account && account->is_appointed();
+  const Device* device = ledger.device(member);
+  return device && device->is_appointed();
 }
 
 Bytes keeper_approval_text(const PublicKey& keeper, const PeerConfig& config) {

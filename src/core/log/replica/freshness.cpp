@@ -22,8 +22,8 @@ void Freshness::note_unheard_moderators() {
   // An owner moderates from the moment that it first joins. Until then it has no id here.
   if (replica_.ledger().deed() && replica_.ledger().owner() == kNobody)
     unheard_moderators_.insert(kNobody);
-  for (const auto& [id, account] : replica_.ledger().accounts()) {
-    if (id == replica_.id() || !account.is_appointed()) continue;
+  for (const auto& [id, device] : replica_.ledger().devices()) {
+    if (id == replica_.id() || !device.is_appointed()) continue;
     const Contact* contact = replica_.transport.find(id);
     if (!contact || contact->last_heard <= replica_.now() - kHostIsGoneAfter)
       unheard_moderators_.insert(id);

@@ -60,8 +60,8 @@ bool Replica::has_kicked(MemberId member) {
 RunId Replica::counted_run(MemberId elector) {
   if (const RunId* seat = seat_of(store.council(), elector)) return *seat;
   if (store.seating().third.member == elector) return store.seating().third;
-  const Account* account = whole_ledger().account(elector);
-  return {elector, account ? account->boot : BootId{}};
+  const Device* device = whole_ledger().device(elector);
+  return {elector, device ? device->boot : BootId{}};
 }
 
 Duration Replica::slowest_round_trip() const {

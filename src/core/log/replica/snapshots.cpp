@@ -45,7 +45,7 @@ void Snapshots::store_next() {
 }
 
 void Snapshots::on_arrival(MemberId member, bool is_first) {
-  std::erase_if(from_before_, [&](const auto& kept) { return !ledger_.account(kept.first); });
+  std::erase_if(from_before_, [&](const auto& kept) { return !ledger_.device(kept.first); });
   Arrivals& arrivals = from_before_[member];
   arrivals = {is_first ? offered_ : arrivals.latest, offered_};
 }

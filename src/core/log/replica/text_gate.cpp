@@ -12,20 +12,20 @@ bool knows_of_deletions(const Replica& replica, MemberId to, bool is_stranded) {
     return true;
   }
   const Freshness& freshness = replica.freshness;
-  const Account* account = replica.ledger().account(to);
+  const Device* device = replica.ledger().device(to);
   const Contact* contact = replica.transport.find(to);
   const bool is_inside = replica.attendance.has_attended() || replica.leader.is_self();
-  if (!account || !is_inside || freshness.may_have_missed_deletion(to)) return false;
+  if (!device || !is_inside || freshness.may_have_missed_deletion(to)) return false;
   // Whoever has applied a run's join has applied every deletion from before that run.
-  if (!contact || contact->boot == account->boot) return true;
-  return is_stranded && (account->presence == Presence::kPresent ||
+  if (!contact || contact->boot == device->boot) return true;
+  return is_stranded && (device->presence == Presence::kPresent ||
                          replica.now() - freshness.complete_at() < kIdlePatience);
 }
 
 // While no keeper can say what has expired, a member is owed all that was said in its presence.
 Position fresh_after(const Replica& replica, MemberId to) {
   const bool is_owed = replica.ledger().roster().find(to) && replica.host.age() > kHostIsGoneAfter;
-  return is_owed ? replica.ledger().account(to)->incarnation : UINT64_MAX;
+  return is_owed ? replica.ledger().device(to)->incarnation : UINT64_MAX;
 }
 
 }  // namespace

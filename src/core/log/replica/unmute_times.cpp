@@ -27,7 +27,7 @@ void UnmuteTimes::on_unmuted(const Unmuted& unmuted) {
 
 void UnmuteTimes::on_applied(std::span<const MemberId> were_silenced, bool was_held) {
   const Ledger& ledger = replica_.ledger();
-  std::erase_if(last_, [&](const auto& each) { return !ledger.account(each.first); });
+  std::erase_if(last_, [&](const auto& each) { return !ledger.device(each.first); });
   for (const MemberId member : were_silenced) {
     if (ledger.roster().silenced(member) || (was_held && member == replica_.id())) continue;
     last_[member] = {ledger.applied(), was_held ? replica_.started : replica_.now()};

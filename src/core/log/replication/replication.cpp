@@ -68,9 +68,9 @@ void Replication::inherit_absences(Duration of_everyone) {
   missed_before_ = std::min(of_everyone, kExpireAfter - kLastCall);
   for (Progress& member : members_) {
     member.missed_before = missed_before_;
-    const Account* account = replica_.ledger().present(member.run);
-    if (!account) continue;
-    const auto told = std::ranges::find(inherited, account->incarnation, &Absence::incarnation);
+    const Device* device = replica_.ledger().present(member.run);
+    if (!device) continue;
+    const auto told = std::ranges::find(inherited, device->incarnation, &Absence::incarnation);
     if (told == inherited.end()) continue;
     member.missed_before =
         std::min<Duration>(std::chrono::seconds(told->seconds), kExpireAfter - kLastCall);
@@ -82,8 +82,8 @@ Absences Replication::absences() const {
   for (const Progress& member : members_) {
     const Duration absence = std::min(member.absence(replica_.now()), kExpireAfter);
     if (absence < 1s || absences.full()) continue;
-    if (const Account* account = replica_.ledger().account(member.run.member)) {
-      absences.push_back({account->incarnation, static_cast<uint8_t>(absence / 1s)});
+    if (const Device* device = replica_.ledger().device(member.run.member)) {
+      absences.push_back({device->incarnation, static_cast<uint8_t>(absence / 1s)});
     }
   }
   return absences;
@@ -122,14 +122,14 @@ void Replication::update_members() {
   });
   index_.rebuild(members_, id_of);
   for (Progress& member : members_) {
-    const Account* account = ledger.account(member.run.member);
-    if (account && ledger.replaced(member.run)) turn_to_run(member, account->boot);
+    const Device* device = ledger.device(member.run.member);
+    if (device && ledger.replaced(member.run)) turn_to_run(member, device->boot);
     if (ledger.present(member.run)) member.admitted_run_missed_since = kNever;
   }
   const auto include = [&](const RunId& run, Position resume_after) {
     if (run.member == replica_.id() || run.member == kKeeperId || find(run.member)) return;
-    const Account* account = ledger.account(run.member);
-    const bool is_inherited = account && account->incarnation < first_position_;
+    const Device* device = ledger.device(run.member);
+    const bool is_inherited = device && device->incarnation < first_position_;
     members_.push_back({.run = run,
                         .resume_after = resume_after,
                         .sent_through = resume_after,
@@ -142,7 +142,7 @@ void Replication::update_members() {
     if (Progress* voter = find(seat.member)) set_close(*voter, true);
   }
   for (const Member& member : ledger.roster().members()) {
-    include({member.id, ledger.account(member.id)->boot}, replica_.commit());
+    include({member.id, ledger.device(member.id)->boot}, replica_.commit());
   }
 }
 
@@ -229,7 +229,7 @@ void Replication::forewarn_deputies() {
   for (Progress& member : members_) {
     if (!member.close || (unmutes && member.forewarned_through <= replica_.commit())) continue;
     const auto kicks_it = [&](const Entry& entry) {
-      const Account* target =
+      const Device* target =
           entry.kind == EntryKind::kKick ? replica_.ledger().target_of(entry) : nullptr;
       return target && target->member.id == member.run.member;
     };
@@ -427,8 +427,8 @@ Append Replication::heading_for(const Progress& member) const {
     append.succession = replica_.host.succession();
   }
   if (member.commit < append.commit) {
-    const Account* account = replica_.ledger().present(member.run);
-    const Position joined = account ? account->incarnation : 0;
+    const Device* device = replica_.ledger().present(member.run);
+    const Position joined = device ? device->incarnation : 0;
     if (member.commit < joined && joined <= append.commit) append.incarnation = joined;
   }
   return append;

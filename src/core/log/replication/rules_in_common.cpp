@@ -12,8 +12,8 @@ std::optional<Rules> rules_to_raise_to(const Replica& replica, const Replication
     return std::nullopt;
   for (const Progress& member : replication.members()) oldest = std::min(oldest, member.release);
   // Whoever has only gone silent may be back at any moment, with any release.
-  const auto may_return = [&](const auto& account) { return ledger.owes_goodbye(account.first); };
-  if (rules_of(oldest) <= ledger.rules() || std::ranges::any_of(ledger.accounts(), may_return))
+  const auto may_return = [&](const auto& device) { return ledger.owes_goodbye(device.first); };
+  if (rules_of(oldest) <= ledger.rules() || std::ranges::any_of(ledger.devices(), may_return))
     return std::nullopt;
   return rules_of(oldest);
 }

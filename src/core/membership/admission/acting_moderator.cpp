@@ -27,17 +27,16 @@ bool ActingModerator::is_away(const Member& member) const {
 bool ActingModerator::is_behind(const Member& member) const {
   const Progress* progress = replication_.find(member.id);
   return progress && progress->voice &&
-         progress->commit < replica_.ledger().account(member.id)->incarnation;
+         progress->commit < replica_.ledger().device(member.id)->incarnation;
 }
 
 ActingModerator::Drawback ActingModerator::drawback_of(const Member& guest) const {
   const Progress* progress = replication_.find(guest.id);
-  const bool lags =
-      is_behind(guest) && replica_.ledger().account(guest.id)->incarnation <= overdue_;
+  const bool lags = is_behind(guest) && replica_.ledger().device(guest.id)->incarnation <= overdue_;
   if ((progress && is_silent(*progress)) || is_away(guest) || lags) return Drawback::kAbsent;
   Voice voice = progress ? progress->voice.value_or(Voice::kNone) : replica_.context.voice;
   // Bots write chat too, so having written does not rank a guest as high as having spoken.
-  if (replica_.ledger().account(guest.id)->last_request > 0) {
+  if (replica_.ledger().device(guest.id)->last_request > 0) {
     voice = voice == Voice::kNone ? Voice::kUnused : Voice::kUsed;
   }
   if (voice == Voice::kNone) return Drawback::kOnlyListens;
@@ -93,7 +92,7 @@ void ActingModerator::review() {
   const MemberId wanted = needed ? choose(missed) : kNobody;
   if (wanted == (sitting ? sitting->id : kNobody) || replica_.any_uncommitted(bears_on_orders))
     return;
-  const BootId boot = wanted == kNobody ? BootId{} : replica_.ledger().account(wanted)->boot;
+  const BootId boot = wanted == kNobody ? BootId{} : replica_.ledger().device(wanted)->boot;
   replication_.append(Entry{.kind = EntryKind::kStandIn, .author = {wanted, boot}});
 }
 

@@ -30,7 +30,7 @@ constexpr double kCreditForOrders = 32 * kEntriesBudget;
 
 }  // namespace
 
-uint64_t Admission::next_request(const Account& author) const {
+uint64_t Admission::next_request(const Device& author) const {
   const RunId run{author.member.id, author.boot};
   uint64_t next = author.last_request + 1;
   replica_.any_uncommitted([&](const Entry& entry) {
@@ -83,9 +83,9 @@ bool Admission::on_submit(const Contact& from, const Submit& submit) {
                      replica_.ledger().present(run))) {
     return true;
   }
-  const Account* author = replica_.ledger().present(run);
+  const Device* author = replica_.ledger().present(run);
   if (!author) {
-    const Account* gone = replica_.ledger().account(from.id);
+    const Device* gone = replica_.ledger().device(from.id);
     if (gone && gone->boot == from.boot && gone->presence == Presence::kLeft) {
       replica_.post.send(from.id, TurnedAway{Verdict::kLeft, gone->incarnation});
     }
@@ -170,7 +170,7 @@ bool Admission::relieve(MemberId member) {
 }
 
 void Admission::on_reply(const Contact& from, Position commit) {
-  const Account* member = replica_.ledger().present({from.id, from.boot});
+  const Device* member = replica_.ledger().present({from.id, from.boot});
   if (member && commit >= member->incarnation &&
       replica_.store.bytes_between(commit, replica_.commit()) > kMostBytesBehind) {
     slow_until_ = replica_.now() + kSlowFor;

@@ -44,7 +44,7 @@ class Admission {
   }
 
  private:
-  uint64_t next_request(const Account& author) const;
+  uint64_t next_request(const Device& author) const;
   bool is_new(const Entry& order) const;
   bool has_room_for(const Entry& request, size_t bytes, double credit);
   void append(const Entry& request);

@@ -9,10 +9,10 @@ namespace {
 // Whether a member whose kick this peer has applied may be talked to again. If it has been the host
 // since, it may be the only one who has the rest of the log.
 bool is_let_back_in(MemberId member, const Ledger& known, const Replica& replica) {
-  const Account* account = known.account(member);
+  const Device* device = known.device(member);
   // A snapshot is applied before it is stored.
   const Position applied = std::min(replica.ledger().applied(), replica.store.last());
-  return !account || account->presence != Presence::kKicked ||
+  return !device || device->presence != Presence::kKicked ||
          (replica.host.id() == member && replica.host.term() > replica.store.term_at(applied));
 }
 
@@ -30,7 +30,7 @@ GuestList::GuestList(Replica& replica) : replica_(replica) {
 void GuestList::on_knock(const Contact& from, const Knock& knock) {
   const PeerConfig& config = replica_.context.config;
   const bool lapsed = replica_.ledger().has_lapsed(from.id);
-  if (replica_.ledger().account(from.id) && !lapsed) return;
+  if (replica_.ledger().device(from.id) && !lapsed) return;
   // This peer's log may end before the voters joined. A knock that names an earlier join can only
   // come from a member.
   if (knock.replaces > 0) {
@@ -64,14 +64,14 @@ Trust GuestList::trust_in(MemberId member) const {
 bool GuestList::is_unknown(MemberId member, bool has_bans) const {
   const Ledger& ledger = replica_.ledger();
   return (ledger.invite_code() || ledger.secret() || ledger.demands_grants() || has_bans) &&
-         (!ledger.account(member) || ledger.has_lapsed(member)) &&
+         (!ledger.device(member) || ledger.has_lapsed(member)) &&
          !ledger.lobby().is_admitted(member);
 }
 
 Trust GuestList::trust_in(MemberId member, bool has_bans) const {
   if (!is_unknown(member, has_bans)) return Trust::kFull;
   if (!replica_.caught_up() &&
-      (replica_.ledger().account(member) || joined_in_stored_log_.contains(member) ||
+      (replica_.ledger().device(member) || joined_in_stored_log_.contains(member) ||
        claim_to_be_members_.contains(member))) {
     return Trust::kFull;
   }
@@ -88,12 +88,12 @@ Trust GuestList::trust_in(MemberId member, bool has_bans) const {
 Acquaintance GuestList::acquaintance(MemberId member) const {
   const Ledger& ledger = replica_.caught_up() ? replica_.ledger() : replica_.whole_ledger();
   if (ledger.lobby().is_admitted(member)) return Acquaintance::kMember;
-  if (!ledger.account(member))
+  if (!ledger.device(member))
     return replica_.caught_up() ? Acquaintance::kStranger : Acquaintance::kUnknown;
   // A kick that is not yet committed may need its own target's vote, so that target is still
   // treated as a member.
   const bool kicked = replica_.caught_up()
-                          ? ledger.account(member)->presence == Presence::kKicked
+                          ? ledger.device(member)->presence == Presence::kKicked
                           : replica_.has_kicked(member) && !replica_.has_seat(member);
   return kicked ? Acquaintance::kKicked : Acquaintance::kMember;
 }
@@ -105,14 +105,14 @@ GuestTable::Row GuestList::row_of(MemberId member) const {
                       .may_be_back = known.is_owed_invite(member),
                       .trust = trust_in(member, false),
                       .trust_after_a_ban = trust_in(member, true)};
-  if (const Account* account = replica_.ledger().account(member)) {
+  if (const Device* device = replica_.ledger().device(member)) {
     // A peer that relays media must not go by an unban that may never be committed.
     const Ledger& sure = replica_.attendance.is_vouched_for() ? replica_.ledger() : known;
-    row.banned = account->presence == Presence::kKicked && member != replica_.id() &&
+    row.banned = device->presence == Presence::kKicked && member != replica_.id() &&
                  !is_let_back_in(member, sure, replica_) && !is_on_trial(member);
-    row.newest_run = account->boot;
-    row.last_join = account->incarnation;
-    row.is_present = account->presence == Presence::kPresent;
+    row.newest_run = device->boot;
+    row.last_join = device->incarnation;
+    row.is_present = device->presence == Presence::kPresent;
   }
   return row;
 }
@@ -144,7 +144,7 @@ void GuestList::fill_table() {
   for (const auto& shown : invites_shown_) members.push_back(shown.first);
   for (const RunId& run : table_inputs_.held_joins) members.push_back(run.member);
   for (const auto& each :
-       (replica_.caught_up() ? replica_.ledger() : replica_.whole_ledger()).accounts())
+       (replica_.caught_up() ? replica_.ledger() : replica_.whole_ledger()).devices())
     members.push_back(each.first);
   for (const Visitor& visitor : replica_.ledger().lobby().visitors()) {
     if (visitor.stage == Visitor::Stage::kAdmitted) members.push_back(visitor.run.member);
@@ -184,8 +184,8 @@ bool GuestList::on_unban(MemberId member, Reader& proof) {
 void GuestList::review_unbans() {
   const Ledger& ledger = replica_.ledger();
   knocks_ += std::erase_if(trials_, [&](const auto& trial) {
-    const Account* account = ledger.account(trial.first);
-    return replica_.now() >= trial.second || !account || account->presence != Presence::kKicked;
+    const Device* device = ledger.device(trial.first);
+    return replica_.now() >= trial.second || !device || device->presence != Presence::kKicked;
   });
   table_.own_unban.clear();
   if (replica_.host.age() < kHostIsGoneAfter) return;

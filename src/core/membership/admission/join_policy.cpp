@@ -20,9 +20,9 @@ Secret pass_for(const CipherSuite& suite, const Secret& secret_or_code, const Pu
 }
 
 std::optional<TurnedAway> newest_run_for(const Ledger& ledger, const RunId& run) {
-  const Account* account = ledger.account(run.member);
-  if (!account || account->boot == run.boot) return std::nullopt;
-  TurnedAway news{Verdict::kStaleIncarnation, account->incarnation};
+  const Device* device = ledger.device(run.member);
+  if (!device || device->boot == run.boot) return std::nullopt;
+  TurnedAway news{Verdict::kStaleIncarnation, device->incarnation};
   if (const ReplacedRun* replaced = ledger.replaced(run))
     news.last_request = replaced->last_request;
   return news;
@@ -44,24 +44,24 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
   Progress* member = replication_.find(from.id);
   const bool is_known_run = member && member->run == run;
   if (is_known_run) member->due = member->knocked_at = replica_.now();
-  const Account* account = replica_.ledger().account(from.id);
+  const Device* device = replica_.ledger().device(from.id);
   // A run that was dropped may have missed its own last join.
-  const bool same_run = account && account->boot == from.boot;
+  const bool same_run = device && device->boot == from.boot;
   Entry join{.kind = EntryKind::kJoin,
              .author = run,
-             .number = same_run ? account->incarnation : knock.replaces,
+             .number = same_run ? device->incarnation : knock.replaces,
              .name = knock.name.size() <= kMaxNameBytes ? knock.name : std::string_view{},
              .key = from.key,
              .rejoin = knock.rejoin};
   join.relay_only = knock.relay_only;
-  join.beyond_limit = account && account->member.appointed();
+  join.beyond_limit = device && device->member.appointed();
   join.grant = knock.grant;
   join.is_service = knock.is_service || knock.relay_only;
   if (must_wait(join)) return std::nullopt;
   Verdict verdict = judge(join, knock);
   // A join is judged again where it is applied, so it need not wait for the ledger to catch up.
   if (verdict == Verdict::kAccepted) {
-    if (!account && !has_settled_backlog(run)) return std::nullopt;
+    if (!device && !has_settled_backlog(run)) return std::nullopt;
     note_last_holder(join);
     if (!has_room() || (takes_place_of_live_run(join) && !relieve_(from.id))) return std::nullopt;
     replication_.append(join);
@@ -86,12 +86,12 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
   // A different name is accepted in two cases. The leader's own earlier run may have nobody else
   // who could lead and drop it. And a silent run need not keep out its own member, who has only
   // typed other capitals.
-  if (account && verdict == Verdict::kOtherName &&
-      (run == replica_.run() || (alike_but_for_case(account->member.name, join.name) &&
+  if (device && verdict == Verdict::kOtherName &&
+      (run == replica_.run() || (alike_but_for_case(device->member.name, join.name) &&
                                  !takes_place_of_live_run(join) && !replica_.has_seat(from.id)))) {
     verdict = judge_name(join);
     if (verdict == Verdict::kAccepted) {
-      append_expiry(*account);
+      append_expiry(*device);
       return std::nullopt;
     }
   }
@@ -144,17 +144,17 @@ bool JoinPolicy::has_settled_backlog(const RunId& newcomer) {
 
 // An entry that is on its way may change the verdict.
 bool JoinPolicy::must_wait(const Entry& join) const {
-  const Account* account = replica_.ledger().account(join.author.member);
-  const bool has_its_name = account && holds_name(*account) && account->member.name == join.name;
+  const Device* device = replica_.ledger().device(join.author.member);
+  const bool has_its_name = device && holds_name(*device) && device->member.name == join.name;
   const auto bears_on_it = [&](const Entry& entry) {
     if (entry.begins_meeting || entry.kind == EntryKind::kNextMeeting) return true;
     if (entry.kind == EntryKind::kInviteCode || entry.kind == EntryKind::kDoor)
-      return account == nullptr;
+      return device == nullptr;
     if (entry.kind == EntryKind::kWhoMayJoin || entry.names_account) return true;
-    if (entry.kind == EntryKind::kReplaceInvite) return !account || !account->keeps_name();
+    if (entry.kind == EntryKind::kReplaceInvite) return !device || !device->keeps_name();
     if (is_order(entry.kind)) {
       if (!has_target(entry.kind)) return false;
-      const Account* target = replica_.ledger().target_of(entry);
+      const Device* target = replica_.ledger().target_of(entry);
       return entry.targets.contains(join.author.member) || look_alike_(entry.name, join.name) ||
              (target && look_alike_(target->member.name, join.name));
     }
@@ -163,7 +163,7 @@ bool JoinPolicy::must_wait(const Entry& join) const {
            (entry.kind == EntryKind::kJoin && !has_its_name && look_alike_(entry.name, join.name));
   };
   return replica_.any_uncommitted(bears_on_it) ||
-         (!account && replica_.ledger().invite_code() == kDoorShut);
+         (!device && replica_.ledger().invite_code() == kDoorShut);
 }
 
 // The earlier run stops when this join is committed, which must not cost the call a voter or its
@@ -184,14 +184,14 @@ Verdict JoinPolicy::judge(const Entry& join, const Knock& knock) const {
   const auto pass = [&](const Secret& part) {
     return pass_for(*replica_.context.config.suite, part, join.key);
   };
-  const Account* account = ledger.account(join.author.member);
+  const Device* device = ledger.device(join.author.member);
   const bool needs_secret =
-      !account || (ledger.has_lapsed(join.author.member) && account->boot != join.author.boot);
+      !device || (ledger.has_lapsed(join.author.member) && device->boot != join.author.boot);
   if (const auto& secret = ledger.secret(); secret && needs_secret && !knock.shows(pass(*secret)))
     return Verdict::kReplacedInvite;
   const Visitor* admitted = ledger.lobby().admitted(join.author.member);
   if (const auto& code = ledger.invite_code();
-      code && !account && !(admitted && admitted->name == join.name)) {
+      code && !device && !(admitted && admitted->name == join.name)) {
     if (ledger.ordered_door() == DoorState::kLocked) return Verdict::kLocked;
     if (ledger.ordered_door() == DoorState::kLobby || knock.pass != pass(*code))
       return Verdict::kMustWait;
@@ -204,7 +204,7 @@ Verdict JoinPolicy::judge(const Entry& join, const Knock& knock) const {
 Verdict JoinPolicy::judge_grant(const Entry& join) const {
   const Ledger& ledger = replica_.ledger();
   // The join would have the ledger forget that device, which may still be voting.
-  const Account* other = ledger.device_of(read_grant(join.grant)->account);
+  const Device* other = ledger.device_of(read_grant(join.grant)->account);
   if (other && other->member.id != join.author.member && replica_.has_seat(other->member.id))
     return Verdict::kAccountPresent;
   return ledger.judge_grant(join, replica_.date_for_grants());
@@ -212,14 +212,14 @@ Verdict JoinPolicy::judge_grant(const Entry& join) const {
 
 // A guest's name is free once it is off the roster, since it may come back from another browser. A
 // voter that was refused on its return would cost the council a seat.
-bool JoinPolicy::holds_name(const Account& account) const {
-  if (account.presence == Presence::kKicked) return false;
-  return account.presence == Presence::kPresent || account.member.appointed() ||
-         (account.presence == Presence::kExpired && replica_.has_seat(account.member.id));
+bool JoinPolicy::holds_name(const Device& device) const {
+  if (device.presence == Presence::kKicked) return false;
+  return device.presence == Presence::kPresent || device.member.appointed() ||
+         (device.presence == Presence::kExpired && replica_.has_seat(device.member.id));
 }
 
 Verdict JoinPolicy::judge_name(const Entry& join) const {
-  const Account* own = replica_.ledger().account(join.author.member);
+  const Device* own = replica_.ledger().device(join.author.member);
   if (own && holds_name(*own) && own->member.name == join.name) return Verdict::kAccepted;
   if (look_alike_(join.name, "")) return Verdict::kBadName;
   const auto is_alike = [&](std::string_view name) { return look_alike_(name, join.name); };
@@ -227,7 +227,7 @@ Verdict JoinPolicy::judge_name(const Entry& join) const {
     if (member.id != join.author.member && is_alike(member.name)) return Verdict::kNameTaken;
   }
   // In a stored log, a name may have passed on from a member that was only away.
-  const Account* last = replica_.ledger().last_holder(is_alike).account;
+  const Device* last = replica_.ledger().last_holder(is_alike).device;
   if (!last || last == own || !holds_name(*last) || !is_alike(last->member.name))
     return Verdict::kAccepted;
   return last->member.appointed() ? Verdict::kNameKept : Verdict::kNameTaken;
@@ -290,7 +290,7 @@ void JoinPolicy::end_mutes(const std::set<MemberId>& members) {
 void JoinPolicy::begin_meeting() {
   if (replica_.whole_ledger().in_session()) return;
   const Ledger last = replica_.whole_ledger();
-  for (const Member& member : last.roster().members()) append_expiry(*last.account(member.id));
+  for (const Member& member : last.roster().members()) append_expiry(*last.device(member.id));
   end_mutes(last.outdated_mutes());
   replication_.append({.kind = EntryKind::kNextMeeting});
 }
@@ -302,29 +302,29 @@ void JoinPolicy::on_goodbye(const RunId& run) {
 }
 
 void JoinPolicy::drop_leavers() {
-  std::vector<Account> leavers;
+  std::vector<Device> leavers;
   for (const Progress& member : replication_.members()) {
-    const Account* account = replica_.whole_ledger().present(member.run);
-    if (account && member.fitness == Fitness::kLeaving) leavers.push_back(*account);
+    const Device* device = replica_.whole_ledger().present(member.run);
+    if (device && member.fitness == Fitness::kLeaving) leavers.push_back(*device);
   }
-  for (const Account& account : leavers) {
-    on_goodbye({account.member.id, account.boot});
-    append_expiry(account);
+  for (const Device& device : leavers) {
+    on_goodbye({device.member.id, device.boot});
+    append_expiry(device);
   }
 }
 
 void JoinPolicy::expire(const Progress& member) {
   const MemberId id = member.run.member;
-  const Account* account = replica_.ledger().account(id);
+  const Device* device = replica_.ledger().device(id);
   const auto is_theirs = [&](const Entry& entry) { return entry.author.member == id; };
-  if (!account || replica_.has_seat(id) || replica_.any_uncommitted(is_theirs)) return;
-  append_expiry(*account);
+  if (!device || replica_.has_seat(id) || replica_.any_uncommitted(is_theirs)) return;
+  append_expiry(*device);
 }
 
-void JoinPolicy::append_expiry(const Account& account) {
+void JoinPolicy::append_expiry(const Device& device) {
   replication_.append(Entry{.kind = EntryKind::kExpire,
-                            .author = {account.member.id, account.boot},
-                            .number = account.incarnation});
+                            .author = {device.member.id, device.boot},
+                            .number = device.incarnation});
 }
 
 // A service may host for days, so the six hours count from the end of the last meeting too.

@@ -56,7 +56,7 @@ class JoinPolicy {
   bool takes_place_of_live_run(const Entry& join) const;
   Verdict judge(const Entry& join, const Knock& knock) const;
   Verdict judge_grant(const Entry& join) const;
-  bool holds_name(const Account& account) const;
+  bool holds_name(const Device& device) const;
   Verdict judge_name(const Entry& join) const;
   void note_last_holder(Entry& join) const;
   bool any_uncommitted(EntryKind kind) const;
@@ -64,7 +64,7 @@ class JoinPolicy {
   void end_mutes(const std::set<MemberId>& members);
   void end_orders_if_long_vacant();
   void expire(const Progress& member);
-  void append_expiry(const Account& account);
+  void append_expiry(const Device& device);
 
   Replica& replica_;
   Replication& replication_;

@@ -141,9 +141,9 @@ Time Joiner::lost_since() const {
 void Joiner::poll(Alarm& alarm) {
   if (has_turned_back()) return;
   const Time now = replica_.now();
-  const Account* account = replica_.ledger().account(replica_.id());
-  if (account && !replica_.attendance.has_joined())
-    replaces_ = std::max(replaces_, account->incarnation);
+  const Device* device = replica_.ledger().device(replica_.id());
+  if (device && !replica_.attendance.has_joined())
+    replaces_ = std::max(replaces_, device->incarnation);
   const Time lost = lost_since();
   if (now < lost) return alarm.no_later_than(lost);
   // Knocks slow down during a long wait, so a new leader is knocked at without delay.

@@ -72,7 +72,7 @@ void Reentry::on_testimony(MemberId from, const Testimony& word) {
   if (replica_.attendance.has_joined()) {
     if (!may_bear_witness() || word.commit != last_entry_but_chat()) return;
     for (const MemberId member : word.hostless) {
-      if (!replica_.ledger().account(member) || !witnesses_.insert(member).second) continue;
+      if (!replica_.ledger().device(member) || !witnesses_.insert(member).second) continue;
       grew_at_ = replica_.now();
       next_round_ = std::min(next_round_, grew_at_ + kBetweenRounds);
     }
@@ -103,9 +103,9 @@ void Reentry::ask_missing_witnesses(Alarm& alarm) {
   if (replica_.now() < next_round_) return alarm.no_later_than(next_round_);
   const Ledger& ledger = replica_.ledger();
   size_t missing = 0;
-  for (const auto& [id, account] : ledger.accounts()) {
+  for (const auto& [id, device] : ledger.devices()) {
     const bool could_know = ledger.roster().find(id) ||
-                            (account.member.chairs() && account.presence != Presence::kKicked);
+                            (device.member.chairs() && device.presence != Presence::kKicked);
     if (!could_know || id == replica_.id() || witnesses_.contains(id)) continue;
     if (++missing <= kAskedPerRound) replica_.post.send(id, joiner_.knock());
   }
@@ -142,19 +142,18 @@ std::optional<Reentry::Grant> Reentry::judge_later_entries(keeper::Client& clien
     const Outcome outcome = later.apply(*entry);
     // A mute in this peer's own log is obeyed like any unsaved one, and can be lifted.
     const bool mutes = entry->kind == EntryKind::kMute || entry->kind == EntryKind::kMuteMicrophone;
-    is_silenced |=
-        keeper_has_more && outcome.verdict == Verdict::kAccepted &&
-        ((mutes && outcome.subject == self) ||
-         (entry->kind == EntryKind::kMuteAll && !applied.account(self)->member.chairs()));
+    is_silenced |= keeper_has_more && outcome.verdict == Verdict::kAccepted &&
+                   ((mutes && outcome.subject == self) ||
+                    (entry->kind == EntryKind::kMuteAll && !applied.device(self)->member.chairs()));
   }
   if (!is_listed_in(later)) return Grant::kNothing;
-  const Account& own = *later.account(self);
+  const Device& own = *later.device(self);
   // If another run's join had been committed, a leader that is heard would know. So would the
   // members who have had no host since the run on the roster last vouched for anyone.
   const bool is_unsaved =
       replica_.leader.is_heard() ||
       (!keeper_has_more && (was_last_run_hostless_ || grant_ != Grant::kNothing));
-  const bool has_had_other_run = own.incarnation != applied.account(self)->incarnation &&
+  const bool has_had_other_run = own.incarnation != applied.device(self)->incarnation &&
                                  own.boot != replica_.run().boot && !is_unsaved;
   return has_had_other_run ? Grant::kNothing : is_silenced ? Grant::kListening : Grant::kSpeaking;
 }

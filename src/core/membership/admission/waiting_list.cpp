@@ -32,7 +32,7 @@ void WaitingList::on_visit(const RunId& run, const Visit& visit) {
     if (gives_up) replication_.append({.kind = EntryKind::kStoppedWaiting, .author = run});
     if (!listed->is_silent) return;
   }
-  const bool must_wait = ledger.door() == DoorState::kLobby && !ledger.account(run.member);
+  const bool must_wait = ledger.door() == DoorState::kLobby && !ledger.device(run.member);
   if (!gives_up && must_wait && lobby.may_enter(run, visit.name) &&
       arrivals_.take(replica_.now(), kBetweenArrivals, kBurstOfArrivals)) {
     heard_at_.erase(run.member);
