@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import pytest
 
@@ -33,7 +34,17 @@ def council(request: pytest.FixtureRequest) -> str | None:
 
 
 @pytest.fixture
-def call(request: pytest.FixtureRequest, tmp_path: Path, council: str | None) -> Iterator[Call]:
+def own_machine_memory(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
+    """A server files its notes in the machine's memory under its key. Tests that unpack one archive
+    have the same key and call, and each would be told who had hosted in the others."""
+    with TemporaryDirectory(dir="/dev/shm") as folder:
+        monkeypatch.setenv("RUNTIME_DIRECTORY", folder)
+        yield
+
+
+@pytest.fixture
+def call(request: pytest.FixtureRequest, tmp_path: Path, council: str | None,
+         own_machine_memory: None) -> Iterator[Call]:
     """An empty call: on `network` if the test asks for that too, or else on plain loopback."""
     with Loopback() as loopback:
         impaired = "network" in request.fixturenames
