@@ -14,15 +14,9 @@ size_t lane_index(const Entry& order) { return static_cast<size_t>(lane_of(order
 
 std::optional<JudgedOrders::Decision> JudgedOrders::decision_in(const Entry& order,
                                                                 Position position) {
-  using enum EntryKind;
-  constexpr auto kOpposites = std::to_array<std::pair<EntryKind, EntryKind>>(
-      {{kMute, kUnmute}, {kKick, kUnban}, {kPromote, kDemote}, {kGiveFloor, kTakeFloor}});
-  const auto pair = std::ranges::find_if(kOpposites, [&](const auto& each) {
-    return order.kind == each.first || order.kind == each.second;
-  });
-  if (pair == kOpposites.end() && settings_of(order.kind) == 0) return std::nullopt;
-  const bool undoes = pair != kOpposites.end() && order.kind == pair->second;
-  const EntryKind subject = undoes ? pair->first : order.kind;
+  const EntryKind subject = traits_of(order.kind).subject;
+  if (subject == kNoSubject) return std::nullopt;
+  const bool undoes = order.kind != subject;
   return Decision{subject,
                   order.targets.empty() ? kNobody : order.targets[0],
                   undoes ? uint8_t{1} : order.setting,

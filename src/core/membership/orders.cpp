@@ -27,19 +27,15 @@ const Device* Ledger::author_of(const Entry& request) const {
 }
 
 Verdict Ledger::judge_rank(const Entry& order, const Member& author) const {
-  using enum EntryKind;
-  const EntryKind kind = order.kind;
-  // A stand-in may not give these orders. They would outlast its turn, and could shut a moderator
-  // out or undo its kick.
-  const bool lasting = kind == kPromote || kind == kUnban || kind == kDemote ||
-                       (!has_target(kind) && kind != kMuteAll);
-  if (author.stand_in && lasting) return Verdict::kBeyondStandIn;
+  const Maker needed = traits_of(order.kind).maker;
+  // Any other order would outlast a stand-in's turn, and could shut a moderator out or undo its
+  // kick.
+  if (author.stand_in && needed > Maker::kStandIn) return Verdict::kBeyondStandIn;
   // The keeper cannot read a grant, so it would not carry these out. See AccessList::apply().
-  const bool needs_appointment = kind == kPromote || kind == kDemote || kind == kReplaceInvite ||
-                                 kind == kDeleteChat || kind == kSetCouncil ||
-                                 (!demands_grants_ && (kind == kUnban || kind == kDoor));
+  const bool needs_appointment =
+      needed == Maker::kAppointed || (needed == Maker::kDoorkeeper && !demands_grants_);
   if (author.by_grant && needs_appointment) return Verdict::kBeyondGrant;
-  if (kind != kWhoMayJoin) return Verdict::kAccepted;
+  if (needed != Maker::kOwner) return Verdict::kAccepted;
   return !call_                ? Verdict::kNoOwner
          : author.id == owner_ ? Verdict::kAccepted
                                : Verdict::kOnlyOwner;
@@ -50,9 +46,7 @@ Verdict Ledger::judge_rank(const Entry& order, const Member& author) const {
 // without it.
 bool Ledger::is_too_late_for(const Entry& order) const {
   using enum EntryKind;
-  const bool outlives_meeting = order.kind == kKick || order.kind == kUnban ||
-                                order.kind == kMute || order.kind == kUnmute ||
-                                order.kind == kDemote;
+  const bool outlives_meeting = traits_of(order.kind).expires == Expires::kWithLimits;
   if (judged_orders_.has_lapsed(order) || (!outlives_meeting && order.seen < meeting_ended_))
     return true;
   const Device* author = device(order.author.member);

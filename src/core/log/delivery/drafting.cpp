@@ -129,7 +129,7 @@ Entry draft(const Request& request) {
   Entry entry{.kind = entry_kind(request).value_or(EntryKind::kChat), .token = request.token};
   const auto chosen = static_cast<uint8_t>(choice_in(entry.kind).place_of(request.target));
   if (has_text(entry.kind)) entry.text = request.text;
-  if (entry.kind == EntryKind::kSetTitle || is_of_vote(entry.kind)) entry.payload = request.text;
+  if (traits_of(entry.kind).content == Content::kPayload) entry.payload = request.text;
   if (entry.kind == EntryKind::kSetCouncil) entry.seating.policy = CouncilPolicy{chosen};
   if (settings_of(entry.kind) > 0)
     entry.setting = request.kind == RequestKind::kRaiseHand ? 1 : chosen;

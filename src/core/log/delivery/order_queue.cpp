@@ -83,10 +83,9 @@ void OrderQueue::enqueue(std::optional<RequestId> id, uint64_t serial, Entry ord
 
 // A device that a mute has switched off while it waited stays off. Other orders end by themselves.
 void OrderQueue::refuse(const Signed& order, const Reason& why, bool may_have_applied) {
-  using enum EntryKind;
   if (!order.id) return end_enquiry(Verdict::kMeetingOver);
-  const bool switches_off =
-      order.kind == kMute || order.kind == kMuteAll || order.kind == kMuteMicrophone;
+  const Meanwhile effect = traits_of(order.kind).meanwhile;
+  const bool switches_off = effect == Meanwhile::kSilences || effect == Meanwhile::kSwitchesOff;
   if (switches_off && order.is_spread && !may_have_applied) {
     const std::string text =
         "it may have switched devices off while it waited, but was not stored: ";

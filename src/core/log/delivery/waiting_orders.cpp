@@ -9,7 +9,8 @@ namespace lanternhall::control {
 namespace {
 
 bool silences(const Entry& entry) {
-  return entry.kind == EntryKind::kMute || entry.kind == EntryKind::kKick;
+  const Meanwhile effect = traits_of(entry.kind).meanwhile;
+  return effect == Meanwhile::kSilences || effect == Meanwhile::kShuns;
 }
 
 }  // namespace

@@ -97,12 +97,7 @@ Rules rules_of(Release release) {
 }
 
 bool bears_on_orders(const Entry& entry) {
-  return entry.kind == EntryKind::kKick || entry.kind == EntryKind::kPromote ||
-         entry.kind == EntryKind::kSuccession || entry.kind == EntryKind::kStandIn ||
-         entry.kind == EntryKind::kJoin || entry.kind == EntryKind::kCarriedKick ||
-         entry.kind == EntryKind::kLeave || entry.kind == EntryKind::kExpire ||
-         entry.kind == EntryKind::kUnban || entry.kind == EntryKind::kDoor ||
-         entry.kind == EntryKind::kEnd || entry.kind == EntryKind::kDemote;
+  return traits_of(entry.kind).standing == Standing::kChanged;
 }
 
 Bytes encode(const Entry& entry) {

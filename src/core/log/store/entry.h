@@ -4,6 +4,7 @@
 
 #include "core/base/deed.h"
 #include "core/base/release.h"
+#include "core/log/store/entry_kind.h"
 #include "core/log/store/seating.h"
 
 namespace lanternhall::control {
@@ -34,116 +35,6 @@ struct Summary {
     return read_as<Summary>(in);
   }
 };
-
-enum class EntryKind : uint8_t {
-  // Entries that the host makes.
-  kCouncil,
-  kJoin,
-  kExpire,
-  // Requests, numbered by their author.
-  kLeave,
-  kChat,
-  // Requests that only a moderator may make, and signs.
-  kMute,
-  kUnmute,
-  kKick,
-  kPromote,
-  kReplaceInvite,
-  // The host makes these too. The numbers of all kinds are stored in logs, so none may ever move.
-  kInviteCode,   // the code that strangers must know from now on, or kDoorShut
-  kSuccession,   // only in old logs: makes its subject a moderator, if the call has none
-  kStandIn,      // its subject, or nobody, is the stand-in from now on
-  kCarriedKick,  // only in old logs: its subject was kicked in another history
-  kTransferred,  // the subject's transfer request of this number is done or called off
-  kCrowned,      // its target is to become the host because of that request
-  kRefusal,      // its subject's run is not let in, for the Verdict of this number
-  // Orders again.
-  kUnban,
-  kSetCouncil,
-  kDeleteChat,
-  kKeeperApproval,  // a reopening moderator's signature on the keeper's key
-  // Requests of any member.
-  kPost,
-  kRecording,
-  kHand,
-  // Orders.
-  kLowerHand,
-  kMuteMicrophone,
-  kAdmit,
-  kTurnAway,
-  kMuteAll,
-  kWhoMayChat,
-  kWhoMayShare,
-  kEnd,
-  kDoor,
-  // Made by the host.
-  kMuteEnded,       // its subject's mute has ended with all other orders
-  kWaiting,         // its subject's run is in the lobby, and is silent if the number is 1
-  kStoppedWaiting,  // its subject's run has left the lobby
-  kNextMeeting,     // everyone has left the last meeting, so the next may begin
-  kMuteResumed,     // only in old logs: its subject is muted again, bindingly if the number is 1
-  kChatDays,        // the keeper erases each line after this number of days, or never if it is 0
-  kGoodbye,         // made by the host: its subject's run has said that it ends, and sends no leave
-  // Orders with a target.
-  kDemote,
-  kGiveFloor,
-  kTakeFloor,
-  // Orders without a target.
-  kWhoMayJoin,
-  kWhoMaySpeak,
-  kWhoMayRecord,
-  kSetTitle,
-  kOpenVote,
-  kCloseVote,
-  kBallot,  // any member's request
-
-  kCount,  // not a kind: new ones go above it
-};
-
-constexpr bool is_order(EntryKind kind) {
-  using enum EntryKind;
-  return (kind >= kMute && kind <= kReplaceInvite) || (kind >= kUnban && kind <= kDeleteChat) ||
-         (kind >= kLowerHand && kind <= kDoor) || (kind >= kDemote && kind <= kCloseVote);
-}
-constexpr bool has_target(EntryKind kind) {
-  using enum EntryKind;
-  return (kind >= kMute && kind <= kPromote) || kind == kUnban ||
-         (kind >= kLowerHand && kind <= kTurnAway) || (kind >= kDemote && kind <= kTakeFloor);
-}
-// The order's target is in the lobby, and so has no account in the ledger.
-constexpr bool answers_visitor(EntryKind kind) {
-  return kind == EntryKind::kAdmit || kind == EntryKind::kTurnAway;
-}
-constexpr bool has_text(EntryKind kind) {
-  return kind == EntryKind::kChat || kind == EntryKind::kPost;
-}
-constexpr bool is_request(EntryKind kind) {
-  using enum EntryKind;
-  return kind == kLeave || kind == kChat || (kind >= kPost && kind <= kHand) || kind == kBallot ||
-         is_order(kind);
-}
-constexpr bool is_of_vote(EntryKind kind) {
-  return kind >= EntryKind::kOpenVote && kind <= EntryKind::kBallot;
-}
-// A run's orders are stored in sequence within each lane. An order in the first lane may overtake
-// an earlier one in another lane, so that no mute or kick is ever held up.
-enum class OrderLane : uint8_t {
-  kPrompt,
-  kAfterChat,  // it would make waiting lines be refused, so it waits until they are saved
-  kSecret,     // it holds the call's next secret, so only its author hands it to a host
-};
-inline constexpr size_t kOrderLanes = 3;
-constexpr OrderLane lane_of(EntryKind kind) {
-  if (kind == EntryKind::kEnd || kind == EntryKind::kWhoMayChat) return OrderLane::kAfterChat;
-  return kind == EntryKind::kReplaceInvite ? OrderLane::kSecret : OrderLane::kPrompt;
-}
-// How many values its setting can have. 0 if it has none.
-constexpr size_t settings_of(EntryKind kind) {
-  using enum EntryKind;
-  if (kind == kDoor) return 3;
-  if (kind >= kWhoMayJoin && kind <= kWhoMayRecord) return 2;
-  return kind == kRecording || kind == kHand || kind == kWhoMayChat || kind == kWhoMayShare ? 2 : 0;
-}
 
 // The version of the rules by which the ledger judges entries. A stored entry must keep the verdict
 // that its own release gave it, or the indexes of later events would change.
@@ -258,6 +149,9 @@ struct Entry {
   std::string_view payload;    // a title, a Motion or a Ballot. Unlike text, it is never erased
   bool names_account = false;  // in an order: `name` is its target's account
   bool is_service = false;     // in a join
+  // In an order: requests of its author were waiting that it may not pass. Only the author knows
+  // when those are stored, so a host that holds the order leaves it to the author for a while.
+  bool follows_requests = false;
 
   static void extensions(auto& self, auto& codec) {
     codec.extensions(
@@ -266,7 +160,7 @@ struct Entry {
         extension<26>(self.seen_index), extension<27>(self.is_carried),
         extension<35>(self.follows_order), extension<55>(self.relay_only), extension<90>(self.call),
         extension<91>(self.grant), extension<92>(self.payload), extension<93>(self.names_account),
-        extension<94>(self.is_service));
+        extension<94>(self.is_service), extension<110>(self.follows_requests));
   }
 
   bool raises_hand() const { return kind == EntryKind::kHand && setting != 0; }
