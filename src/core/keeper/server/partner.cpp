@@ -14,6 +14,9 @@ constexpr Duration kTellAfter = 50ms;
 constexpr Duration kSaveCursorsWithin = 1s;
 constexpr size_t kMostNoticesAtOnce = 32;
 constexpr RowId kMostRowsAtOnce = 2048;
+// Live calls wait while old rows are read from the disk.
+constexpr RowId kMostOldRowsAtOnce = 256;
+constexpr RowId kMostOldRowsWhileBehind = 32;
 
 }  // namespace
 
@@ -140,7 +143,9 @@ void Partner::tell(const Cursor& asked, Run third) {
   Journal& journal = context_.journal;
   const RowId synced = journal.durable_row();
   const RowId after = std::min(journal.common_with(asked), synced);
-  const RowId through = std::min(synced, after + kMostRowsAtOnce);
+  const RowId most_old = context_.is_behind ? kMostOldRowsWhileBehind : kMostOldRowsAtOnce;
+  const RowId through =
+      std::min(synced, after + (journal.record_of(after + 1) ? kMostRowsAtOnce : most_old));
   // If each holds the other's pledge, then one of the two disks is right.
   const bool is_sound = context_.is_trusted || pledge().is_held();
   const bool attests = attests_ || (holds_pledge() && is_sound);
@@ -182,7 +187,7 @@ void Partner::on(const Notices& notices) {
     seen = {run, notices.synced};
     save_at_ = std::min(save_at_, context_.now + kSaveCursorsWithin);
   }
-  if (notices.asked == taken_ && !copier_.is_busy()) {
+  if (notices.asked == taken_ && !copier_.is_full()) {
     taken_ = {run, notices.after};
     for (const Notices::Notice& notice : notices.records) take(notice);
     taken_.row = notices.through;

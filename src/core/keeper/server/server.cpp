@@ -332,6 +332,14 @@ class Server::Parts {
     return context.now - latest;
   }
 
+  // The host keeps only the latest items, so a gap before them is filled from the partners. If none
+  // can tell this server what it lacks, it asks for that through the host.
+  void fetch_for_host(const RecordId& id, const Tip& target) {
+    const bool is_cut_off = std::ranges::all_of(partners_, &Partner::is_silent);
+    for (Partner& partner : partners_)
+      is_cut_off ? partner.copier().want_now(id, target) : partner.copier().hurry(id);
+  }
+
   Progress on_append(Visitor& visitor, const Append& append, std::optional<Duration> sent) {
     using enum Progress::State;
     const Reign& reign = append.reign;
@@ -376,16 +384,11 @@ class Server::Parts {
       ++context.counters.shed;
       ++context.counters.shed_writes;
     }
-    // No partner can tell this server what it lacks, and the host keeps only the latest items. So
-    // it asks for them through the host.
-    if (std::ranges::all_of(partners_, &Partner::is_silent) &&
-        append.previous.index > std::max(record->tip().link.index, host.base.link.index)) {
-      for (Partner& partner : partners_)
-        partner.copier().want(record->id(), {reign, append.previous}, std::nullopt);
-    }
+    if (append.previous.index > std::max(record->tip().link.index, host.base.link.index))
+      fetch_for_host(record->id(), {reign, append.previous});
     if (const std::optional<Link> reached = record->reached())
       return {reign, kFollows, *reached, seconding_of(*record, reign)};
-    for (Partner& partner : partners_) partner.copier().want(record->id(), host.base, std::nullopt);
+    for (Partner& partner : partners_) partner.copier().want_now(record->id(), host.base);
     return {reign, kBehind};
   }
 
