@@ -7,7 +7,9 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <future>
 #include <map>
+#include <thread>
 
 #include "console/signals.h"
 #include "core/crypto/cipher_suite.h"
@@ -24,7 +26,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kReviewEvery = 500ms;
-// A server that fails sooner after the program's start has been given a wrong option.
+constexpr Duration kLookUpEvery = 5s;  // the name of a server that is not known to be here
+// If every server fails this soon after its first start, they have been given a wrong option.
 constexpr Duration kStartsWithin = 2s;
 constexpr Duration kLongestRest = 30s;  // of one that keeps failing
 
@@ -53,6 +56,28 @@ std::optional<Address> own_address_of(const HostPort& name) {
   return std::nullopt;
 }
 
+// The name service may take long, and must not hold up the other servers or the program's end.
+std::future<std::optional<Address>> look_for_own_address(const HostPort& name) {
+  std::packaged_task<std::optional<Address>()> task([name] { return own_address_of(name); });
+  std::future<std::optional<Address>> result = task.get_future();
+  std::thread(std::move(task)).detach();
+  return result;
+}
+
+// Servers on loopback addresses are a trial on one machine, where each needs its own address.
+// But installers write a machine's public name into /etc/hosts with one of three loopback
+// addresses, and everyone else finds that name at another.
+std::string ip_to_listen_on(const HostPort& name, const std::optional<Address>& own) {
+  if (!own || !is_loopback(*own)) return "::";
+  const std::string ip = ip_to_string(*own);
+  const bool is_local_name =
+      name.host == ip || name.host == "localhost" || name.host.ends_with(".localhost");
+  const bool is_from_installer = ip == "127.0.1.1" || ip == "127.0.0.1" || ip == "::1";
+  return is_from_installer && !is_local_name ? "::" : ip;
+}
+
+// Whatever goes wrong with one server concerns only that server, which is tried again for as long
+// as the program runs.
 class GroupsProgram {
  public:
   explicit GroupsProgram(GroupsOptions options) : options_(std::move(options)) {}
@@ -65,56 +90,97 @@ class GroupsProgram {
   }
 
   void run() {
-    take_new_servers();
-    if (std::ranges::all_of(servers_, [](const auto& one) { return one.second.command.empty(); }))
-      throw std::runtime_error(
-          "no server of the groups file is on this machine. Name it with --host");
+    read_file();
     review();
     loop_.run();
   }
 
  private:
+  // For the operator, who is told of each fault once.
+  struct Fault {
+    std::string words;
+
+    void set(const std::string& now) {
+      if (std::exchange(words, now) != now && !now.empty()) tell(now);
+    }
+  };
+
+  enum class Whereabouts : uint8_t { kUnknown, kElsewhere, kHere };
+
   struct Server {
     Group group;
-    std::vector<std::string> command;  // empty if it is on another machine
+    size_t place = 0;
+    Whereabouts whereabouts = Whereabouts::kUnknown;
+    std::future<std::optional<Address>> lookup;
+    Time look_up_at = kLongAgo;
+    std::string ip;  // on which it listens, if it is here
     pid_t pid = 0;
     Time started = kLongAgo;
     Duration rest{};  // from its last start to the next
+    bool has_failed = false;
+    Fault fault;
+
+    const HostPort& name() const { return group.servers[place]; }
   };
 
-  void take_new_servers() {
+  void read_file() {
     for (const Group& group : web::load_groups(options_.file)) {
       for (size_t place = 0; place < group.servers.size(); ++place) {
-        const std::string name = to_string(group.servers[place]);
-        Server& server = servers_[name];
+        Server& server = servers_[to_string(group.servers[place])];
         if (server.group.servers == group.servers && server.group.urls == group.urls) continue;
         // One whose line has changed is started again, with the new lists.
-        server.command = command_for(group, place);
         server.group = group;
+        server.place = place;
         if (server.pid != 0) kill(server.pid, SIGTERM);
       }
     }
+  }
+
+  // A name may come to lead here at any time. A server that was found here stays, since a name
+  // that fails or changes for a moment must not stop it.
+  void locate(Server& server) {
+    if (server.whereabouts == Whereabouts::kHere) return;
+    const bool is_named = std::ranges::count(options_.hosts, server.name().host) > 0;
+    if (!options_.hosts.empty() && !is_named) {
+      server.whereabouts = Whereabouts::kElsewhere;
+      return;
+    }
+    if (!server.lookup.valid() && server.look_up_at <= loop_.now())
+      server.lookup = look_for_own_address(server.name());
+    if (!server.lookup.valid() || server.lookup.wait_for(1ms) != std::future_status::ready) return;
+    server.look_up_at = loop_.now() + kLookUpEvery;
+    std::optional<Address> own;
+    try {
+      own = server.lookup.get();
+    } catch (const std::runtime_error&) {
+      if (!is_named) throw;
+    }
+    server.fault.set("");
+    server.whereabouts = own || is_named ? Whereabouts::kHere : Whereabouts::kElsewhere;
+    server.ip = ip_to_listen_on(server.name(), own);
   }
 
   // Each group's key follows from the operator's one and its first server, so the three machines
   // agree on it, also when a lone server grows. A folder that has a key already keeps that.
   void give_key(const Group& group, const fs::path& folder) const {
     const Secret given = keeper::load_key(options_.key_file);
+    const fs::path file = folder / "keeper.key";
+    if (fs::exists(file)) return;
+    const std::string first = to_string(group.servers.front());
     make_private_folder(folder);
-    keeper::load_key(
-        folder / "keeper.key",
-        real_suite().derive(given, "lanternhall 1 group " + to_string(group.servers.front())));
+    keeper::load_key(file, real_suite().derive(given, "lanternhall 1 group " + first));
+    if (group.servers.size() == 1) return;
+    tell(fmt::format(
+        "{} is derived from --key-file and the name {}. If this group began with another first "
+        "server, replace that file with the keeper.key of one of its other servers",
+        file.native(), first));
   }
 
-  std::vector<std::string> command_for(const Group& group, size_t place) const {
-    const HostPort& name = group.servers[place];
-    const std::vector<std::string>& hosts = options_.hosts;
-    if (!hosts.empty() && std::ranges::count(hosts, name.host) == 0) return {};
-    const std::optional<Address> own = own_address_of(name);
-    if (hosts.empty() && !own) return {};
-    const auto at = [&](uint16_t port) {
-      return to_string(HostPort{own && is_loopback(*own) ? ip_to_string(*own) : "::", port});
-    };
+  std::vector<std::string> command_for(const Server& server) const {
+    const Group& group = server.group;
+    const size_t place = server.place;
+    const HostPort& name = server.name();
+    const auto at = [&](uint16_t port) { return to_string(HostPort{server.ip, port}); };
     const fs::path folder =
         fs::path(options_.state_dir) / fmt::format("{}-{}", name.host, name.port);
     give_key(group, folder);
@@ -139,30 +205,62 @@ class GroupsProgram {
     return words;
   }
 
+  void rest_after_failure(Server& server) const {
+    server.has_failed = true;
+    server.rest = loop_.now() - server.started > kLongestRest
+                      ? Duration{}
+                      : std::min(2 * server.rest + kReviewEvery, kLongestRest);
+  }
+
   void keep_running(const std::string& name, Server& server) {
     const Time now = loop_.now();
     if (int status = 0; server.pid != 0 && waitpid(server.pid, &status, WNOHANG) == server.pid) {
       server.pid = 0;
-      if (status != 0 && now < began_ + kStartsWithin)
-        throw std::runtime_error("the server " + name + " could not start");
+      has_begun_ |= status == 0;
       tell("the server " + name + " has ended, and will be started again");
-      server.rest = now - server.started > kLongestRest
-                        ? Duration{}
-                        : std::min(2 * server.rest + kReviewEvery, kLongestRest);
+      rest_after_failure(server);
     }
-    if (server.pid != 0 || server.command.empty() || now < server.started + server.rest) return;
-    server.pid = spawn(server.command);
+    has_begun_ |= server.pid != 0 && now >= server.started + kStartsWithin;
+    if (server.pid != 0 || now < server.started + server.rest) return;
     server.started = now;
+    try {
+      server.pid = spawn(command_for(server));
+      server.fault.set("");
+    } catch (const std::runtime_error&) {
+      rest_after_failure(server);
+      throw;
+    }
+  }
+
+  // Until one server has run, the program ends if none can, so that its own starter learns of it.
+  void check_beginning() const {
+    bool has_any = false;
+    for (const auto& [name, server] : servers_) {
+      if (server.whereabouts == Whereabouts::kElsewhere) continue;
+      if (!server.has_failed) return;
+      has_any = true;
+    }
+    throw std::runtime_error(
+        has_any ? "no server on this machine could start"
+                : "no server of the groups file is on this machine. Name it with --host");
   }
 
   void review() {
     try {
-      take_new_servers();
-      fault_.clear();
+      read_file();
+      fault_.set("");
     } catch (const std::runtime_error& error) {
-      if (std::exchange(fault_, error.what()) != error.what()) tell(fault_);
+      fault_.set(error.what());
     }
-    for (auto& [name, server] : servers_) keep_running(name, server);
+    for (auto& [name, server] : servers_) {
+      try {
+        locate(server);
+        if (server.whereabouts == Whereabouts::kHere) keep_running(name, server);
+      } catch (const std::runtime_error& error) {
+        server.fault.set(fmt::format("the server {} will be tried again: {}", name, error.what()));
+      }
+    }
+    if (!has_begun_) check_beginning();
     timer_.set(loop_.now() + kReviewEvery);
   }
 
@@ -172,13 +270,16 @@ class GroupsProgram {
   EventLoop loop_;
   StopSignals signals_{loop_, [this] { loop_.stop(); }};
   Timer timer_{loop_, [this] { review(); }};
-  Time began_ = loop_.now();
+  bool has_begun_ = false;
   std::map<std::string, Server> servers_;
-  std::string fault_;  // that the operator has been told of
+  Fault fault_;  // of the file
 };
 
 }  // namespace
 
-void run_groups(const GroupsOptions& options) { GroupsProgram(options).run(); }
+void run_groups(const GroupsOptions& options) {
+  ignore_hangup_without_terminal();
+  GroupsProgram(options).run();
+}
 
 }  // namespace lanternhall

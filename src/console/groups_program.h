@@ -16,7 +16,7 @@ struct GroupsOptions {
 };
 
 // Keeps a rendezvous running for each server of the groups file that is on this machine, until
-// SIGTERM or SIGINT. Throws std::runtime_error, naming the cause, if they cannot begin.
+// SIGTERM or SIGINT. Throws std::runtime_error, naming the cause, if none can start.
 void run_groups(const GroupsOptions& options);
 
 }  // namespace lanternhall

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <csignal>
 #include <fstream>
 
 #include "console/metrics.h"
@@ -166,12 +165,6 @@ std::optional<web::Ports> take_ports(const RendezvousOptions& options) {
   // These two are bound only once threads are running.
   if (!is_low(options.listen) && !is_low(options.metrics)) web::give_up_low_ports();
   return ports;
-}
-
-// To a server with no terminal, SIGHUP is a habit that means "read your files again". It does that
-// by itself.
-void ignore_hangup_without_terminal() {
-  if (!std::ifstream("/dev/tty")) std::signal(SIGHUP, SIG_IGN);
 }
 
 class RendezvousProgram {

@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "core/self/departure.h"
@@ -49,6 +50,10 @@ Signals::Signals(EventLoop& loop, const std::vector<int>& numbers, std::function
 
 StopSignals::StopSignals(EventLoop& loop, std::function<void()> handler)
     : Signals(loop, stop_signals(), std::move(handler)) {}
+
+void ignore_hangup_without_terminal() {
+  if (!std::ifstream("/dev/tty")) std::signal(SIGHUP, SIG_IGN);
+}
 
 struct TimelyExit::Shared {
   Descriptor doorbell{checked(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot watch for signals")};

@@ -24,6 +24,10 @@ class StopSignals : Signals {
   StopSignals(EventLoop& loop, std::function<void()> handler);
 };
 
+// To a server with no terminal, SIGHUP is a habit that means "read your files again". It does that
+// by itself. Call this before making StopSignals.
+void ignore_hangup_without_terminal();
+
 // The same signals, for a process that promises to end within 3 s of one. It then ends whatever its
 // threads are waiting for, such as a disk or a reader, so what it stores must survive a crash. Make
 // it after any Signals, since it has a thread.

@@ -1,14 +1,20 @@
 """`lanternhall groups` runs the servers of a file, and `start` draws one of its groups."""
 
 import json
+import signal
+import socket
 import subprocess
+import time
 from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
 from harness import PROGRAM, ROOT, Call, Loopback, wait_until
 from harness.groups import Groups
+from harness.network import Network
+from harness.preload import preload
 
 
 @pytest.fixture
@@ -82,3 +88,125 @@ def test_start_says_why_it_has_no_groups(tmp_path: Path) -> None:
                               capture_output=True, text=True)
         assert done.returncode == 1
         assert f"cannot get the groups of {url}: Connection refused" in done.stderr
+
+
+def test_a_new_call_passes_over_a_group_that_has_no_quorum(groups: Groups) -> None:
+    lone_survivor = groups.network.add_host().ip
+    gone = [groups.network.add_host().ip for _ in range(2)]
+    ips = [lone_survivor, *gone]
+    with groups.file.open("a") as file:
+        print(1_000_000, ",".join(f"{ip}:7100" for ip in ips),
+              ",".join(f"http://{ip}:8080" for ip in ips), file=file)
+    with run_groups(groups.network, groups.folder, "--host", lone_survivor):
+        wait_until(lambda: serves_at(lone_survivor, 8080), "the survivor")
+        wait_until(lambda: groups.listed() == groups.file.read_text(), "the list")
+        assert servers_of(groups, "first") == 0
+
+
+# The file NAMES has a line with a name and its address for each name that resolves.
+NAMES_FROM_A_FILE = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+int getaddrinfo(const char *name, const char *port, const void *hints, void *found) {
+  __typeof__(getaddrinfo) *real = dlsym(RTLD_NEXT, "getaddrinfo");
+  if (!name || !strstr(name, ".example")) return real(name, port, hints, found);
+  FILE *names = fopen(getenv("NAMES"), "re");
+  char listed[100], address[100];
+  int result = -2;
+  while (fscanf(names, "%99s %99s", listed, address) == 2)
+    if (strcmp(listed, name) == 0) result = real(address, port, hints, found);
+  fclose(names);
+  return result;
+}
+"""
+
+
+@pytest.fixture
+def names(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
+    (tmp_path / "names").touch()
+    preload(monkeypatch, tmp_path, NAMES_FROM_A_FILE, NAMES=tmp_path / "names")
+    return tmp_path / "names"
+
+
+@contextmanager
+def run_groups(network: Network, folder: Path, *words: object) -> Iterator[subprocess.Popen[bytes]]:
+    """With no terminal, on the file `groups` of that folder."""
+    with (folder / "log").open("ab") as log:
+        process = network.spawn([
+            "setsid", "--wait", PROGRAM, "groups", "--groups-file", folder / "groups",
+            "--state-dir", folder / "state", "--key-file", folder / "key",
+            "--page-url", "http://meet.example", *words, "--", "--page-dir", ROOT / "meet/page",
+            "--threads", 1], stdout=log, stderr=log)
+    try:
+        yield process
+    finally:
+        process.terminate()
+        process.wait()
+        print((folder / "log").read_text())
+
+
+def serves_at(ip: str, port: int) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex((ip, port)) == 0
+
+
+def write_two_groups(folder: Path, first: str, second: str) -> None:
+    """A lone server, and three of which two have names that do not resolve."""
+    three = second, "gone.example", "lost.example"
+    (folder / "groups").write_text(
+        f"1 {first}:7100 http://{first}:8080\n1 " + ",".join(f"{host}:7101" for host in three)
+        + " " + ",".join(f"http://{host}:8081" for host in three) + "\n")
+
+
+def test_a_damaged_store_and_a_name_that_is_gone_hold_up_no_other_server(
+    call: Call, names: Path
+) -> None:
+    ip = call.network.add_host().ip
+    write_two_groups(call.folder, ip, ip)
+    store = call.folder / f"state/{ip}-7101/keeper.db"
+    store.parent.mkdir(parents=True)
+    store.write_text("damaged" * 1000)
+    with run_groups(call.network, call.folder) as process:
+        wait_until(lambda: (call.folder / "log").read_text().count("7101 has ended") >= 3, "tries")
+        assert process.poll() is None
+        call.add(servers=f"{ip}:7100").chat().acked()
+        store.unlink()
+        wait_until(lambda: serves_at(ip, 8081), "the mended server", 60)
+
+
+def test_a_server_starts_once_its_name_leads_here_and_a_hangup_stops_none(
+    call: Call, network: Network, names: Path
+) -> None:
+    # In the test's own network namespace, where the other machines' addresses lead nowhere.
+    ip, log = "127.2.0.1", call.folder / "log"
+    write_two_groups(call.folder, ip, "late.example")
+    others = "gone.example 203.0.113.2\nlost.example 203.0.113.3\n"
+    names.write_text(f"late.example 203.0.113.1\n{others}")
+    with run_groups(network, call.folder) as process:
+        wait_until(lambda: f"listening on {ip}:7100" in log.read_text(), "the first server")
+        process.send_signal(signal.SIGHUP)
+        time.sleep(1)
+        names.write_text(f"late.example {ip}\n{others}")
+        wait_until(lambda: f"listening on {ip}:7101" in log.read_text(), "the second server", 60)
+        assert process.poll() is None and "has ended" not in log.read_text()
+        assert "keeper.key is derived from --key-file and the name late.example" in log.read_text()
+
+
+def test_a_name_that_the_installer_put_on_loopback_is_served_on_every_address(
+    call: Call, network: Network, names: Path
+) -> None:
+    names.write_text("a.example 127.0.1.1\n")
+    (call.folder / "groups").write_text("1 a.example:7190 http://a.example:8090\n")
+    with run_groups(network, call.folder):
+        wait_until(lambda: "listening" in (call.folder / "log").read_text(), "the server")
+        assert "[::]:7190" in (call.folder / "log").read_text()
+
+
+def test_groups_ends_if_no_server_can_start(call: Call) -> None:
+    ip = call.network.add_host().ip
+    (call.folder / "groups").write_text(f"1 {ip}:7100 https://{ip}:8443\n")
+    with run_groups(call.network, call.folder) as process:
+        assert process.wait(60) == 1 and "needs --certificate" in (call.folder / "log").read_text()

@@ -26,7 +26,8 @@ namespace http = beast::http;
 constexpr auto kAnswersWithin = std::chrono::seconds(3);
 
 // Only Beast's asynchronous calls can time out, so each is run to its end.
-std::string fetch_from(const Address& address, const std::string& url, const std::string& host) {
+std::string fetch_from(const Address& address, const std::string& url, const std::string& host,
+                       std::string_view path) {
   asio::io_context io;
   const auto await = [&io](const auto& begin) {
     begin([](beast::error_code error, auto&&...) {
@@ -36,7 +37,7 @@ std::string fetch_from(const Address& address, const std::string& url, const std
     io.run();
   };
   const auto ask = [&](auto& stream) {
-    http::request<http::empty_body> request(http::verb::get, kGroupsPath, 11);
+    http::request<http::empty_body> request(http::verb::get, path, 11);
     request.set(http::field::host, url.substr(url.find('/') + 2));
     http::response_parser<http::string_body> response;
     response.body_limit(kMostBytesOfGroups);
@@ -63,12 +64,12 @@ std::string fetch_from(const Address& address, const std::string& url, const std
   return ask(secure);
 }
 
-std::string fetch_groups(const std::string& url) {
+std::string fetch(const std::string& url, std::string_view path) {
   const HostPort site = or_throw(site_of(url));
   std::string failure;
   for (const Address& address : resolve(site)) {
     try {
-      return fetch_from(address, url, site.host);
+      return fetch_from(address, url, site.host, path);
     } catch (const std::runtime_error& error) {
       failure = error.what();
     }
@@ -76,13 +77,18 @@ std::string fetch_groups(const std::string& url) {
   throw std::runtime_error(failure);
 }
 
-bool answers(const std::string& url) {
-  try {
-    fetch_groups(url);
-    return true;
-  } catch (const std::runtime_error&) {
-    return false;
+// A call can begin only where a quorum of the servers can store it.
+bool can_store(const Group& group) {
+  size_t needed = group.urls.size() / 2 + 1;
+  for (const std::string& url : group.urls) {
+    try {
+      fetch(url, "/healthz");
+      if (--needed == 0) return true;
+    } catch (const std::runtime_error&) {
+      continue;
+    }
   }
+  return false;
 }
 
 }  // namespace
@@ -90,11 +96,10 @@ bool answers(const std::string& url) {
 std::string draw_servers_of(std::string_view page_url) {
   const std::string url = as_origin(trimmed(page_url));
   try {
-    std::vector<Group> groups = or_throw(read_groups(fetch_groups(url)));
+    std::vector<Group> groups = or_throw(read_groups(fetch(url, kGroupsPath)));
     if (groups.empty()) throw std::runtime_error("it lists none, so name its servers as ADDR:PORT");
     const auto draw = Reader(random_secret()).fixed<uint64_t>();
-    while (std::ranges::none_of(draw_group(groups, draw).urls, answers) && pass_over(groups, draw))
-      continue;
+    while (!can_store(draw_group(groups, draw)) && pass_over(groups, draw)) continue;
     return draw_group(groups, draw).names();
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(
