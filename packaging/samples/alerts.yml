@@ -34,7 +34,12 @@ groups:
         annotations:
           summary: The server refuses new calls. Free some disk space, or remove idle calls.
       - alert: LanternhallWritesLost
+        # A loss is usually found before the first scrape after a start, where increase() may miss it.
         expr: increase(lanternhall_rendezvous_keeper_forgotten_total[1h]) > 0
+          or (lanternhall_rendezvous_keeper_forgotten_total > 0
+            unless lanternhall_rendezvous_keeper_forgotten_total offset 1h)
+          or (lanternhall_rendezvous_keeper_forgotten_total > 0
+            and resets(lanternhall_rendezvous_keeper_commits_total[1h]) > 0)
         labels: {severity: page}
         annotations:
           summary: The server has found that its disk lost confirmed events, so calls must be reopened.
@@ -45,8 +50,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The server keeps putting requests off. It needs more cores, or you need more servers.
+      - alert: LanternhallCertificateMissing
+        expr: lanternhall_rendezvous_certificate_expiry_timestamp_seconds == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The server has no usable certificate, so it refuses every browser. Its log says why.
       - alert: LanternhallCertificateExpiring
-        expr: lanternhall_rendezvous_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        expr: (lanternhall_rendezvous_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
         for: 10m
         labels: {severity: ticket}
         annotations:

@@ -6,7 +6,9 @@
 
 // The operator's commands ask the running server through a socket in its state folder, so they are
 // for whoever may write there. The caller sends one command. The server answers with packets that
-// are JSON lines or pieces of a backup, and last with "done" or what went wrong.
+// are JSON lines or pieces of a backup, and last with "done" or what went wrong. While it has
+// nothing else to say, it says that it is still at work, so that the caller can give up on one that
+// hangs. A caller cancels its command by going away.
 namespace lanternhall {
 
 struct RecordsQuery {
@@ -30,7 +32,7 @@ struct SuspendQuery {
   static void fields(auto& self, auto& codec) { codec(self.record, self.lifts); }
 };
 
-// The server's end. It answers one caller at a time, from a thread of its own.
+// The server's end. It answers each caller from a thread of its own, so none waits for another.
 class OperatorSocket {
  public:
   // Throws std::system_error.
@@ -38,6 +40,8 @@ class OperatorSocket {
   ~OperatorSocket();
 
  private:
+  class Answer;
+
   void serve(const std::stop_token& stop);
 
   std::filesystem::path folder_;

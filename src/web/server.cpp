@@ -144,7 +144,7 @@ class Server::Parts {
   std::optional<Address> https_address;
 
   std::optional<Duration> certificate_expiry() const {
-    return certificate_ ? certificate_->expiry() : std::nullopt;
+    return certificate_ ? std::optional(certificate_->expiry().value_or(Duration{})) : std::nullopt;
   }
 
  private:

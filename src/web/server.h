@@ -91,7 +91,7 @@ class Server {
   const Address& address() const;
   const std::optional<Address>& https_address() const;
   ServerCounters counters() const;
-  // In Unix time. Nothing while it has no certificate.
+  // In Unix time. It is 0 while there is no usable certificate, and nothing without HTTPS.
   std::optional<Duration> certificate_expiry() const;
 
  private:

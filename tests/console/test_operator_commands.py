@@ -1,6 +1,7 @@
 """`lanternhall backup` and `lanternhall stops`, and one of three servers that goes on alone."""
 
 import json
+import os
 import re
 import shlex
 import shutil
@@ -166,13 +167,47 @@ def test_no_backup_is_made_of_a_damaged_store(call: Call, server: Server, damage
     assert not (call.folder / "backup" / "keeper.db").exists()
 
 
-def test_no_backup_is_made_of_an_emptied_server_until_it_has_caught_up(
-    call: Call, three: list[Server]
+def test_no_backup_is_made_of_a_store_that_has_lost_the_way_to_a_call(
+    call: Call, server: Server
+) -> None:
+    server.kill()
+    with closing(sqlite3.connect(server.folder / "keeper.db")) as store:
+        store.executescript("INSERT INTO heads VALUES(zeroblob(16), zeroblob(40))")
+        heads = store.execute("SELECT rootpage FROM sqlite_schema WHERE name = 'heads'")
+        (page,) = heads.fetchone()
+        (page_size,) = store.execute("PRAGMA page_size").fetchone()
+    with (server.folder / "keeper.db").open("r+b") as file:
+        file.seek((page - 1) * page_size + 4)  # the low byte of the page's count of rows
+        file.write(b"\0")
+    done = run("backup", "--state-dir", server.folder, "--to", call.folder / "backup")
+    assert (done.returncode, "does not match" in done.stderr) == (1, True), done.stderr
+    assert not (call.folder / "backup" / "keeper.db").exists()
+
+
+def test_no_backup_is_made_of_a_store_that_has_lost_its_last_commits(
+    call: Call, server: Server
+) -> None:
+    Hosts(call, server).store_more()
+    server.kill()
+    earlier = {file: file.read_bytes() for file in server.folder.glob("keeper.db*")}
+    server.start()
+    entries_at(server)
+    server.kill()
+    for file, content in earlier.items():
+        if file.name != "keeper.db-mark":
+            file.write_bytes(content)
+    done = run("backup", "--state-dir", server.folder, "--to", call.folder / "backup")
+    assert (done.returncode, "lacks commits" in done.stderr) == (1, True), done.stderr
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_no_backup_is_made_of_one_of_three_until_it_has_caught_up(
+    call: Call, three: list[Server], is_emptied: bool
 ) -> None:
     Hosts(call, *three).store_more()
     for server in three:
         server.kill()
-    for file in three[0].folder.glob("keeper.db*"):
+    for file in three[0].folder.glob("keeper.db*") if is_emptied else []:
         file.unlink()
     three[0].start()
     three[0].wait_until_it_says("is waiting to catch up")
@@ -190,10 +225,14 @@ def test_the_manuals_restore_takes_the_latest_backup_or_changes_nothing(
 ) -> None:
     section = (ROOT / "docs/operating.md").read_text().partition("## Restore")[2]
     commands = section.split("```")[1].removeprefix("sh").replace("/var/", f"{tmp_path}/")
-    folders = ["lib/lanternhall", *(f"backups/lanternhall/{day}" for day in "12" if has_backups)]
-    for name in folders:
+    names = ["monday", "1970-01-03T000000", "a day later"] if has_backups else []
+    folders = ["lib/lanternhall", *(f"backups/lanternhall/{name}" for name in names)]
+    for day, name in enumerate(folders):
         (tmp_path / name).mkdir(parents=True)
         (tmp_path / name / "keeper.db").write_text(name)
+        os.utime(tmp_path / name / "keeper.db", (day * DAY, day * DAY))
+    if has_backups:
+        (tmp_path / folders[2] / "keeper.db").touch()  # as when it is copied back from elsewhere
     # As when they are pasted, a command that fails does not stop the next.
     stand_ins = 'systemctl() { echo "$1"; }; chown() { :; }'
     done = subprocess.run(["bash", "-c", stand_ins + commands], capture_output=True, text=True)

@@ -138,5 +138,72 @@ TEST_F(Removal, ErasesAbandonedBranchesToo) {
     EXPECT_LT(std::ranges::max(bed.server(server).rows(), {}, &Bytes::size).size(), 200);
 }
 
+// Nobody writes in it.
+class OpenRoom : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(ada.create());
+    record = server(0).listing_after(bed.now, {}).value_or(Listing{}).record;
+  }
+  Server& server(size_t index) { return *bed.server(index).server(); }
+  std::shared_ptr<const Inquiry> ask_first_server(Duration idle) {
+    auto inquiry = server(0).inquire(bed.now, {record}, idle);
+    bed.run_for(3s);
+    return inquiry;
+  }
+
+  Bed bed{3};
+  Member& ada = bed.add(1);
+  RecordId record{};
+};
+
+TEST_F(OpenRoom, IsNotIdleForLongerThanItsHostHasBeenGone) {
+  bed.run_for(20min);
+  ada.is_up = false;
+  bed.run_for(5min + 10s);
+  EXPECT_EQ(server(0).listing_of(bed.now, record).idle, 5min);
+  bed.restart_after(0, 48h);
+  EXPECT_GE(server(0).listing_of(bed.now, record).idle, 48h);
+  EXPECT_LE(server(0).listing_of(bed.now, record).idle, 48h + 5min);
+}
+
+TEST_F(OpenRoom, IsReportedByAPartnerToWhichAMemberIsConnected) {
+  bed.set_cut(ada.address, Bed::address_of(0));
+  bed.restart_after(0, 48h);
+  bed.run_for(10s);
+  const Listing seen = server(0).listing_of(bed.now, record);
+  ASSERT_TRUE(seen.idle >= 48h && !seen.is_in_use);
+  bed.loss = 0.2;
+  const auto inquiry = ask_first_server(24h);
+  EXPECT_TRUE(inquiry->awaited.none() && inquiry->records.empty());
+}
+
+TEST_F(OpenRoom, IsReportedByAPartnerUntilItsHostHasBeenGoneForThatLong) {
+  bed.set_cut(ada.address, Bed::address_of(0));
+  bed.run_for(20min);
+  ada.is_up = false;
+  bed.run_for(5min);
+  EXPECT_TRUE(ask_first_server(10min)->records.empty());
+  const auto inquiry = ask_first_server(4min);
+  EXPECT_TRUE(inquiry->awaited.none() && inquiry->records.size() == 1);
+}
+
+TEST_F(OpenRoom, IsNotCalledUnusedByAPartnerThatHasOnlyJustStarted) {
+  bed.run_for(10s);
+  bed.restart(2);
+  const auto inquiry = ask_first_server(24h);
+  EXPECT_TRUE(bed.serves(2) && inquiry->awaited[2] && !inquiry->awaited[1]);
+  bed.run_for(5s);
+  EXPECT_TRUE(inquiry->awaited.none());
+}
+
+TEST_F(OpenRoom, TheLargestInquiryFitsInADatagram) {
+  bed.run_for(10s);
+  std::vector<RecordId> records(Inquiry::kMostRecords, record);
+  const auto inquiry = server(0).inquire(bed.now, records, Stop::kLongest);
+  bed.run_for(3s);
+  EXPECT_TRUE(inquiry->awaited.none() && inquiry->records.empty());
+}
+
 }  // namespace
 }  // namespace lanternhall::keeper::testing

@@ -71,5 +71,24 @@ TEST_F(SuspendedCall, IsNotConfirmedByAServerThatIsCutOff) {
   EXPECT_TRUE(has_quorum(0) && listing(1).is_suspended);
 }
 
+TEST_F(SuspendedCall, IsNotConfirmedByWhatAPartnerSaidBeforeTheCommand) {
+  set_suspended(0, true);
+  for (const size_t other : {0, 1}) bed.set_cut(Bed::address_of(2), Bed::address_of(other));
+  set_suspended(0, false);
+  const Time began = bed.now;
+  set_suspended(2, true);
+  EXPECT_FALSE(has_quorum(2));
+  EXPECT_TRUE(bed.server(2).server()->partners_known_since(began).none());
+  EXPECT_EQ(bed.server(0).server()->partners_known_since(began), 0b010);
+}
+
+TEST_F(SuspendedCall, IsConfirmedAgainAfterItsRecordHasLeftMemory) {
+  ada.is_up = false;
+  set_suspended(0, true);
+  ASSERT_TRUE(bed.run_until([&] { return bed.counters(0).loaded_records == 0; }, 5min));
+  set_suspended(0, true);
+  EXPECT_TRUE(has_quorum(0) && listing(1).is_suspended);
+}
+
 }  // namespace
 }  // namespace lanternhall::keeper::testing

@@ -102,3 +102,30 @@ tests:
       - expr: count(ALERTS{alertname="LanternhallWebhookFailing", alertstate="firing"})
         eval_time: 30m
         exp_samples: [{value: 1}]
+  - input_series:
+      - {series: 'lanternhall_rendezvous_certificate_expiry_timestamp_seconds', values: 9000000x5 0x60}
+    interval: 1m
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 4m}
+      - expr: count(ALERTS{alertname="LanternhallCertificateMissing", alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{value: 1}]
+  # The loss is found just after a long stop.
+  - input_series:
+      - {series: 'lanternhall_rendezvous_keeper_forgotten_total', values: 0x5 stale _x90 1x30}
+    interval: 1m
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 4m}
+      - expr: count(ALERTS{alertname="LanternhallWritesLost", alertstate="firing"})
+        eval_time: 110m
+        exp_samples: [{value: 1}]
+  # A second loss is found just after a restart, long after the first.
+  - input_series:
+      - {series: 'lanternhall_rendezvous_keeper_forgotten_total', values: 1x130}
+      - {series: 'lanternhall_rendezvous_keeper_commits_total', values: 0+9x100 0+9x29}
+    interval: 1m
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 90m}
+      - expr: count(ALERTS{alertname="LanternhallWritesLost", alertstate="firing"})
+        eval_time: 120m
+        exp_samples: [{value: 1}]

@@ -99,7 +99,8 @@ class Site(Internet):
             self.point(letter, machine)
         renaming = dict(zip("def", letters))
         for machine in machines:
-            steps = ["Copy the group's key"] * (machine != machines[0]) + ["Start the new servers"]
+            steps = ["Copy the settings"] * (letters != "abc")
+            steps += ["Copy the group's key"] * (machine != machines[0]) + ["Start the new servers"]
             for step in steps:
                 self.operate(machine, re.sub(r"\b([def])(?=\.meet)", lambda name: renaming[name[1]],
                                              STEPS[step]))
@@ -123,6 +124,17 @@ def test_a_server_moves_though_its_old_machine_cannot_be_stopped(site: Site) -> 
     wait_until(lambda: site.figure(new, "keeper_serving"), "the new machine to serve", 60)
     log = site.disk_of(old) / "tmp/log"
     wait_until(lambda: "has moved to another machine" in log.read_text(), "the old one to give up")
+
+
+def test_an_added_group_asks_for_the_first_groups_tokens(site: Site) -> None:
+    a, _, _ = site.set_up_group("abc")
+    site.operate(a, f"""echo the-only-token >/etc/lanternhall/tokens
+        echo OPTIONS=--page-dir {ROOT}/meet/page --threads 1 --token-file /etc/lanternhall/tokens \\
+          >>/etc/lanternhall/rendezvous.conf""")
+    site.set_up_group("def")
+    start = site.spawn([PROGRAM, "start", "--rendezvous", f"d.{PAGE}:7100", "--name", "ada",
+                        "--state-dir", site.folder / "ada"], stderr=subprocess.PIPE)
+    assert start.wait(60) == 1 and start.stderr and b"operator's token" in start.stderr.read()
 
 
 @pytest.mark.cores(3)

@@ -193,6 +193,11 @@ def test_a_challenge_is_answered_or_passed_to_each_other_server_once(folder: Pat
         assert fetch(server, f"{CHALLENGES}/other?asked=21").status == 404
 
 
+def test_a_missing_certificate_shows_in_the_metrics(folder: Path, tmp_path: Path) -> None:
+    with serving(folder, *secure(tmp_path / "pem")) as server:
+        assert metric(server, "certificate_expiry_timestamp_seconds") == 0
+
+
 def test_a_certificates_expiry_is_a_metric_and_is_told_once_it_has_passed(
         folder: Path, tmp_path: Path, capfd: pytest.CaptureFixture[str]) -> None:
     file = tmp_path / "pem"

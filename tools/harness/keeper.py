@@ -16,12 +16,14 @@ class Server:
         self.call = call
         self.folder = call.folder / name
         self.log = call.folder / f"{name}.log"
-        self.address = f"{call.network.add_host().ip}:7100"
+        self.machine = call.network.add_host()
+        self.address = f"{self.machine.ip}:7100"
         self.options: list[object] = []
+        self.program = PROGRAM
 
     def command(self, *options: object) -> list[str]:
         words = ["--json", "--listen", self.address, "--state-dir", self.folder, *self.options]
-        return [str(word) for word in (PROGRAM, "rendezvous", *words, *options)]
+        return [str(word) for word in (self.program, "rendezvous", *words, *options)]
 
     def start(self, under: Sequence[str] = ()) -> None:
         with self.log.open("ab") as log:

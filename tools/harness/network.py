@@ -214,6 +214,11 @@ class ImpairedNetwork(Network):
         unheard, deaf = Rule(inside, outside, loss=1), Rule(outside, inside, loss=1)
         return self._apply([unheard] if one_way else [unheard, deaf])
 
+    def cut(self, one: OnHost, other: OnHost) -> list[Rule]:
+        """Cuts only the path between these two."""
+        here, there = _numbers([one]), _numbers([other])
+        return self._apply([Rule(here, there, loss=1), Rule(there, here, loss=1)])
+
     def confine(self, peer: OnHost, to: OnHost) -> list[Rule]:
         """Leaves it a path to that one alone."""
         inside = _numbers([peer])

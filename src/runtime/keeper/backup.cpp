@@ -7,6 +7,7 @@
 #include "core/keeper/server/server.h"
 #include "runtime/keeper/store_file.h"
 #include "runtime/os/files.h"
+#include "runtime/state/journal_check.h"
 
 namespace lanternhall::keeper {
 namespace {
@@ -40,6 +41,7 @@ void read_backup(const fs::path& store, const Secret& secret, const BackupSink& 
   if (owner.bind(kOwnerFact).step() &&
       !std::ranges::equal(owner.blob(0), key_of(real_suite(), secret)))
     throw std::runtime_error("the key is another keeper's. Give the right one with --key-file");
+  check_heads(source);
   for (const auto& [kind, sql] : {std::pair{kFact, "SELECT fact, body FROM facts"},
                                   std::pair{kRow, "SELECT row, body FROM journal ORDER BY row"},
                                   std::pair{kHead, "SELECT record, body FROM heads"}}) {
@@ -48,6 +50,19 @@ void read_backup(const fs::path& store, const Secret& secret, const BackupSink& 
                          : BackupPart{kind, query.integer(0), {}, query.blob(1)});
     }
   }
+}
+
+void read_stopped(const fs::path& path, const fs::path& key_file, const BackupSink& sink) {
+  const Folder folder(path);
+  const fs::path key = key_file.empty() ? folder.default_key() : key_file;
+  if (!fs::exists(key))
+    throw std::runtime_error(key.native() + " is missing. Give the server's key with --key-file");
+  check_journal(folder.database());
+  Database store(folder.database(), Database::Use::kReader);
+  check_format(store, folder.database());
+  check_commits(store, folder.database());
+  read_backup(folder.database(), load_key(key), sink);
+  read_former_key(key, sink);
 }
 
 void read_former_key(const fs::path& key_file, const BackupSink& sink) {

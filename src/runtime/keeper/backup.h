@@ -30,6 +30,10 @@ using BackupSink = std::function<void(const BackupPart& part)>;
 
 // In the server's process, or with its folder's lock.
 void read_backup(const std::filesystem::path& store, const Secret& secret, const BackupSink& sink);
+// Reads the store and the keys of a stopped server. `key_file` is empty if the key is in the
+// folder.
+void read_stopped(const std::filesystem::path& folder, const std::filesystem::path& key_file,
+                  const BackupSink& sink);
 // A server that has gone on alone needs its former key to tell its former partners to stop.
 void read_former_key(const std::filesystem::path& key_file, const BackupSink& sink);
 

@@ -14,8 +14,6 @@ constexpr Duration kReviewRoomEvery = 1s;
 constexpr Duration kReviewStallsEvery = 1s;
 constexpr int kLongestStall = 10;  // of those
 constexpr Duration kRetiredWithin = 2s;
-// Whoever starts three servers in turn may wait for each to be healthy, and none serves alone.
-constexpr Duration kCaughtUpWithin = 30s;
 constexpr Duration kPurgeEvery = 5s;
 constexpr Duration kTellOfWaitAfter = 5s;
 
@@ -161,8 +159,8 @@ Service::Status Service::status() const {
 std::string_view Service::trouble() const {
   if (cannot_write_) return "The keeper cannot write.\n";
   if (is_stalled_) return "The keeper's disk does not answer.\n";
-  if (status().condition == Condition::kServing || boot_time() < started_ + kCaughtUpWithin)
-    return {};
+  // A lone server already takes requests while it writes its first batch.
+  if (!has_partners_ || status().condition == Condition::kServing) return {};
   return "The keeper has yet to catch up with the other servers.\n";
 }
 

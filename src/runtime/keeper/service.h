@@ -60,23 +60,6 @@ class Service {
   // On the thread of the datagram's shard.
   void handle(const ServerThread::Arrival& arrival);
 
-  // From a thread of its own. Tells of each record that has been idle for so long, until `tell`
-  // gives false. With `removes`, it removes those that nobody is using. Throws if it is not
-  // serving.
-  void list(Duration idle, bool removes, const std::function<bool(const Listing&)>& tell);
-  // These too are for a thread of their own. See Calendar.
-  std::vector<Stop> stops();
-  // Returns once it is on disk. Throws if there is no such stop.
-  void state_stop(uint32_t id, Duration length);
-  // Gives the store as it is at one moment, while the server goes on.
-  void back_up(const BackupSink& sink);
-
-  // Returns once a quorum has stored it. Throws if there is no such call.
-  void set_suspended(const RecordId& record, bool is_suspended);
-  // Gives up going back to an earlier release, at all three servers. Throws unless all run this
-  // one.
-  void finalise();
-
   // See ActivityReader.
   using ActivityBatches = std::array<ActivityBatch, kShards>;
   ActivityBatches read_activity();
@@ -95,10 +78,13 @@ class Service {
   // Of all shards together.
   Status status() const;
   bool is_short_of_room() const { return short_of_room_; }
+  // A read or a write has been under way for many seconds. From any thread.
+  bool is_stalled() const { return is_stalled_; }
   // Why it confirms nothing, as a literal. Empty if it does, or is about to. From any thread.
   std::string_view trouble() const;
 
  private:
+  friend class Command;
   class Shard;
 
   ServerConfig config_for(const ServiceOptions& options);
@@ -106,10 +92,8 @@ class Service {
   void stop();
   // False if the disk fails first, or it takes too long.
   bool await_shards(Duration within, const std::function<bool(size_t shard)>& is_ready);
-  // False if the disk does not take a batch from each shard.
-  bool sync_all();
-  // Leaves those that a quorum has removed, and gives what became of the others.
-  std::string_view finish_removal(std::array<std::vector<Listing>, kShards>& found);
+  // Of all shards together. See Calendar.
+  std::vector<Stop> stops();
   void tell_of_wait();
   // Of those whose length the operator has yet to state. It repeats only what has changed.
   void tell_of_stops();
@@ -140,7 +124,6 @@ class Service {
   uint32_t last_stop_id_ = 0;
   std::string told_of_stop_;
   bool told_of_earlier_stops_ = false;
-  const Time started_ = boot_time();
   SqliteWriter writer_;
   std::array<std::unique_ptr<Shard>, kShards> shards_;
   Condition condition_ = Condition::kStarting;

@@ -36,7 +36,7 @@ SqliteWriter::SqliteWriter(std::filesystem::path file, OnWritten on_change, bool
       put_head_(database_.prepare(
           "INSERT INTO heads VALUES(?, ?) ON CONFLICT DO UPDATE SET body = excluded.body")),
       put_fact_(database_.prepare("INSERT OR REPLACE INTO facts VALUES(?, ?)")),
-      commits_(decode<Commits>(fact(kCommitsFact)).value_or(Commits{})),
+      commits_(commits_in(database_)),
       on_change_(std::move(on_change)),
       free_bytes_(free_bytes_in(database_)) {}
 
@@ -63,9 +63,8 @@ std::optional<PublicKey> SqliteWriter::owner() {
 }
 
 void SqliteWriter::mark_commits_on_disk() {
-  const auto note = disk_mark_.emplace(CommitMark::beside(file_)).read();
-  if (note && note->commit.number > commits_.last.number)
-    throw Damaged(file_.filename().native() + "-wal lacks commits that were synced");
+  check_commits(database_, file_);
+  disk_mark_.emplace(CommitMark::beside(file_));
 }
 
 uint64_t SqliteWriter::mark_commits_in_memory(uint64_t name) {

@@ -75,13 +75,6 @@ class SqliteWriter {
     OnWritten on_written;
   };
 
-  struct Commits {
-    Commit last;
-    Commit marked;  // before that one was
-
-    static void fields(auto& self, auto& codec) { codec(self.last, self.marked); }
-  };
-
   Bytes fact(int64_t fact);
   void run(std::function<void()> work);
   void commit_waiting();

@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 
 #include "core/keeper/wire/encoding.h"
-#include "runtime/keeper/commit_mark.h"
 #include "runtime/keeper/page_scrubber.h"
 #include "runtime/os/files.h"
 #include "runtime/state/journal_check.h"
@@ -29,12 +28,6 @@ Bytes identity_of(const fs::path& file) {
           ? fmt::format("born {}.{:09}", status.stx_btime.tv_sec, status.stx_btime.tv_nsec)
           : fmt::format("inode {}", status.stx_ino);
   return {text.begin(), text.end()};
-}
-
-// A blob's checksum cannot tell that the way to it is lost, and a record may rightly have no head.
-void check_heads(Database& store) {
-  if (store.integer("SELECT integrity_check = 'ok' FROM pragma_integrity_check('heads')") == 0)
-    throw Damaged("the index of its calls does not match them");
 }
 
 // Store 2 never gave room back, and kept pieces of erased text between its rows.
@@ -107,6 +100,23 @@ int64_t check_format(Database& store, const fs::path& file) {
         version, kOldestFormat, format_of(this_release())));
   }
   return version;
+}
+
+// A blob's checksum cannot tell that the way to it is lost, and a record may rightly have no head.
+void check_heads(Database& store) {
+  if (store.integer("SELECT integrity_check = 'ok' FROM pragma_integrity_check('heads')") == 0)
+    throw Damaged("the index of its calls does not match them");
+}
+
+Commits commits_in(Database& store) {
+  return decode<Commits>(fact_in(store, kCommitsFact).value_or(Bytes{})).value_or(Commits{});
+}
+
+void check_commits(Database& store, const fs::path& file) {
+  if (!fs::exists(CommitMark::path_beside(file)) || is_backup(store)) return;
+  const auto note = CommitMark::beside(file).read();
+  if (note && note->commit.number > commits_in(store).last.number)
+    throw Damaged(file.filename().native() + "-wal lacks commits that were synced");
 }
 
 Database open_store(const fs::path& file, bool is_restored) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/base/release.h"
+#include "runtime/keeper/commit_mark.h"
 #include "runtime/state/database.h"
 
 // Opening a keeper's database, and judging whether it is the one that the last run left.
@@ -31,6 +32,19 @@ void create_tables(Database& store, int64_t format);
 // Gives its format. Throws std::runtime_error unless it is a keeper's store that this release
 // reads.
 int64_t check_format(Database& store, const std::filesystem::path& file);
+
+// These throw Damaged. A start and a backup both make them. The second compares the store with the
+// CommitMark beside it, if there is one, so nothing may be writing either.
+void check_heads(Database& store);
+void check_commits(Database& store, const std::filesystem::path& file);
+
+struct Commits {
+  Commit last;
+  Commit marked;  // before that one was
+
+  static void fields(auto& self, auto& codec) { codec(self.last, self.marked); }
+};
+Commits commits_in(Database& store);
 
 // The earliest release that can still use the store. See Commons::finalised.
 Release finalised_at(Database& store);

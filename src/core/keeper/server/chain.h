@@ -163,12 +163,14 @@ struct Vacancy {
 };
 
 // While the operator has suspended a call, the server tells that to everyone and does nothing else
-// for it. Each suspension or lifting counts one up, and a server takes over a partner's higher
-// count.
+// for it. A server takes over a partner's higher count. Each command raises the count, even one
+// that repeats the last, so that a partner which reports the new count has answered that very
+// command.
 struct Suspension {
   uint32_t changes = 0;
 
   bool is_on() const { return changes % 2 == 1; }
+  Suspension next(bool on) const { return {changes + (on == is_on() ? 2 : 1)}; }
   friend auto operator<=>(const Suspension&, const Suspension&) = default;
   static void fields(auto& self, auto& codec) { codec(self.changes); }
 };

@@ -47,6 +47,7 @@ struct ServerContext {
   Runs runs{static_cast<uint8_t>(config.server)};
   std::vector<Address> addresses = config.servers;  // as their names resolve now
   std::function<void(const RecordId& record, ByteView datagram)> send_to_host;
+  std::function<bool(const RecordId& record)> has_visitors;
   Counters counters;
 };
 

@@ -69,6 +69,7 @@ void Record::set_hosting(const Hosting& hosting) {
   head_.hosting = hosting;
   const uint64_t last_used = head_.minute;
   append_row({id_, hosting});
+  head_.hosting_row = head_.through;
   if (!hosting.goes_on) head_.minute = last_used;
 }
 

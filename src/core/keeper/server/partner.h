@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "core/keeper/server/copier.h"
+#include "core/keeper/server/usage_check.h"
 
 namespace lanternhall::keeper {
 
@@ -24,6 +25,7 @@ class Partner {
   Partner& third() const { return all_[this == &all_[0] ? 1 : 0]; }
   ConnectionId own_salt() const { return link_.salt(); }
   Copier& copier() { return copier_; }
+  UsageCheck& usage_check() { return usage_check_; }
 
   Time heard_at() const { return link_.heard_at(); }
   Time silent_at() const { return link_.silent_at(); }
@@ -75,6 +77,8 @@ class Partner {
   void on(const Follow& follow);
   void on(const Notices& notices);
   void on(const Fetch& fetch) { copier_.on(fetch, is_relayed_); }
+  void on(const AskUsage& question) { usage_check_.on(question); }
+  void on(const Usage& usage) { usage_check_.on(usage); }
   void on(const auto& message) { copier_.on(message); }
   void examine_disk(const Cursor& seen);
   void take(const Notices::Notice& notice);
@@ -90,6 +94,7 @@ class Partner {
   std::deque<Partner>& all_;
   PartnerLink link_;
   Copier copier_{context_, link_};
+  UsageCheck usage_check_{context_, link_};
   Run era_ = 0;
   uint64_t placement_ = context_.journal.meta().placements.of[link_.partner()];
   std::optional<Releases> releases_;

@@ -3,6 +3,7 @@
 #include "core/base/release.h"
 #include "core/keeper/server/pledge.h"
 #include "core/keeper/server/record.h"
+#include "core/keeper/server/server.h"
 
 // What the three servers of a keeper say to each other.
 namespace lanternhall::keeper {
@@ -91,6 +92,28 @@ struct Unfetched {
   static void fields(auto& self, auto& codec) { codec(self.asked, self.has_target, self.tip); }
 };
 
+// Asks which of some calls have been used within `idle`. See UsageCheck.
+struct AskUsage {
+  uint64_t number = 0;
+  Duration idle{};
+  std::vector<RecordId> records;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.number, self.idle);
+    list(codec, self.records, Inquiry::kMostRecords);
+  }
+};
+
+struct Usage {
+  uint64_t number = 0;
+  std::vector<RecordId> used;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.number);
+    list(codec, self.used, Inquiry::kMostRecords);
+  }
+};
+
 // What a server tells of itself in each message.
 struct Posture {
   bool serves = false;
@@ -112,7 +135,7 @@ struct Posture {
 };
 
 struct PartnerMessage {
-  using Body = std::variant<Greeting, Follow, Notices, Fetch, Fetched, Unfetched>;
+  using Body = std::variant<Greeting, Follow, Notices, Fetch, Fetched, Unfetched, AskUsage, Usage>;
 
   Run run = 0;
   Run your_run = 0;

@@ -29,11 +29,15 @@ bool Quotas::take(const Address& source, RateLimit Commons::Ration::*ration, Dur
 }
 
 Refusal Quotas::take_new_call(const Address& source, const RecordId& record, uint64_t permit) {
+  const Record* known = context_.records.find(record, context_.now);
+  if (known && known->has_log()) return Refusal::kNone;
+  // A record without a log proves nothing, since one partner's vote is enough to make it.
   const Limits& limits = context_.config.limits;
   const auto permits = [&](const std::string& token) {
     return permit == permit_for(context_.suite, token, record);
   };
   if (!limits.tokens.empty() && std::ranges::none_of(tokens_, permits)) return Refusal::kNeedsToken;
+  if (known) return Refusal::kNone;
   uint64_t records = context_.journal.meta().records;
   for (size_t shard = 0; shard < kShards; ++shard) {
     if (shard != context_.shard) records += context_.commons->records[shard];

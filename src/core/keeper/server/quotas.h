@@ -13,6 +13,7 @@ class Quotas {
   void set_short_of_room(bool is_short) { short_of_room_ = is_short; }
   void set_tokens(std::vector<std::string> tokens) { tokens_ = std::move(tokens); }
 
+  // Before each vote. A call needs a token until it has a log, and is counted once.
   Refusal take_new_call(const Address& source, const RecordId& record, uint64_t permit);
   // These return false if the request must wait.
   bool take_bytes(const Address& source, size_t bytes);

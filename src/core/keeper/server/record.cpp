@@ -5,6 +5,30 @@
 
 namespace lanternhall::keeper {
 
+namespace {
+
+Duration time_since_writing(const Head& head, const Calendar& calendar) {
+  return calendar.age_of(static_cast<int64_t>(head.minute) * 1min, head.last_use());
+}
+
+}  // namespace
+
+std::optional<Duration> Head::time_since_quiet_meeting(const Calendar& calendar) const {
+  if (hosting.heard == Duration{}) return std::nullopt;
+  const Duration heard = hosting.goes_on
+                             ? calendar.end_of_run_at(hosting.heard).value_or(hosting.heard)
+                             : hosting.heard;
+  // A later row can only leave out a stop, and so keep the call for longer.
+  const Duration age = calendar.age_of(heard, hosting_row != 0 ? hosting_row : through);
+  // Writing is dated only to the minute, and every meeting has a host a little after its last line.
+  return age + 2min <= time_since_writing(*this, calendar) ? std::optional(age) : std::nullopt;
+}
+
+Duration Head::idle_time(const Calendar& calendar) const {
+  return std::chrono::floor<std::chrono::minutes>(
+      time_since_quiet_meeting(calendar).value_or(time_since_writing(*this, calendar)));
+}
+
 void Record::replay(RowId id, const Row& row) {
   if (id <= head_.through) return;
   count_row(id, encode(row).size());
@@ -12,7 +36,10 @@ void Record::replay(RowId id, const Row& row) {
   if (const auto* fate = std::get_if<Fate>(&row.body)) head_.removed = fate->removed;
   if (const auto* deletion = std::get_if<Deletion>(&row.body)) apply(*deletion);
   if (const auto* promises = std::get_if<Promises>(&row.body)) head_.promises = *promises;
-  if (const auto* hosting = std::get_if<Hosting>(&row.body)) head_.hosting = *hosting;
+  if (const auto* hosting = std::get_if<Hosting>(&row.body)) {
+    head_.hosting = *hosting;
+    head_.hosting_row = id;
+  }
   if (const auto* suspension = std::get_if<Suspension>(&row.body)) head_.suspension = *suspension;
   if (const auto* vacancy = std::get_if<Vacancy>(&row.body)) head_.vacancy = *vacancy;
   const auto* item = std::get_if<ItemRow>(&row.body);

@@ -23,7 +23,8 @@ struct Head {
     static void fields(auto& self, auto& codec) {
       codec.trailing_extensions(extension<80>(self.head.suspension),
                                 extension<110>(self.head.vacancy),
-                                extension<133>(self.head.log.summary.access.demands_grants));
+                                extension<133>(self.head.log.summary.access.demands_grants),
+                                extension<134>(self.head.hosting_row));
     }
   };
 
@@ -43,11 +44,17 @@ struct Head {
   RowId to_spend = 0;          // the next item to look at, for parts of earlier snapshots
   uint64_t spend_before = 0;   // the index of a snapshot that a quorum holds whole
   Hosting hosting;
+  RowId hosting_row = 0;  // which noted that. 0 if release 0.6.0 saved the head
   Suspension suspension;
   Vacancy vacancy;
 
   // The row with which `minute` was last set.
   RowId last_use() const { return last_item != 0 ? last_item : through; }
+  // If the call had a host for longer than its log grew, as a room does that is always open, gives
+  // the proven time since that host was last heard.
+  std::optional<Duration> time_since_quiet_meeting(const Calendar& calendar) const;
+  // The proven time since the call was last used, in whole minutes.
+  Duration idle_time(const Calendar& calendar) const;
 
   static void fields(auto& self, auto& codec) {
     codec(self.through, self.bytes, self.promises, self.log, self.deleted, self.minute,

@@ -52,6 +52,7 @@ class Server::Parts {
       : context(config, storage, output, now), refusal_(refusal_of(journal.meta(), context)) {
     if (refusal_) return;
     context.send_to_host = std::bind_front(&Parts::send_to_host, this);
+    context.has_visitors = std::bind_front(&Connections::has_any, &connections);
     const bool is_empty = journal.meta().servers == 0;
     const Duration date = std::max(config.wall_clock, {});
     journal.chat_days = config.limits.chat_days;
@@ -144,6 +145,7 @@ class Server::Parts {
     share_with_other_shards();
     learn_from_other_shards();
     for (Partner& partner : partners_) partner.poll(alarm);
+    for (Partner& partner : partners_) partner.usage_check().poll(alarm);
     activity.poll();
     trust.review(alarm);
     for (Partner& partner : partners_) partner.follow(alarm);
@@ -178,6 +180,17 @@ class Server::Parts {
   std::optional<Releases> releases_of(size_t index) const {
     const auto partner = std::ranges::find(partners_, index, &Partner::index);
     return partner != partners_.end() && partner->is_heard() ? partner->releases() : std::nullopt;
+  }
+
+  std::bitset<kMaxServers> partners_known_since(Time time) const {
+    std::bitset<kMaxServers> known;
+    for (const Partner& partner : partners_) known[partner.index()] = partner.known_at() >= time;
+    return known;
+  }
+
+  void ask_partners(const std::shared_ptr<Inquiry>& inquiry) {
+    for (Partner& partner : partners_) partner.usage_check().ask(inquiry);
+    alarm.no_later_than(context.now);
   }
 
   ServerContext context;
@@ -437,20 +450,33 @@ Time Server::deadline() const { return parts_->alarm.due(); }
 
 void Server::set_short_of_room(bool is_short) { parts_->quotas.set_short_of_room(is_short); }
 
-std::optional<Listing> Server::listing_after(Time now, const RecordId& record) {
+std::bitset<kMaxServers> Server::partners_known_since(Time time) const {
+  return parts_->partners_known_since(time);
+}
+
+std::shared_ptr<const Inquiry> Server::inquire(Time now, std::vector<RecordId> records,
+                                               Duration idle) {
   parts_->set_time(now);
+  const auto inquiry = std::make_shared<Inquiry>(Inquiry{std::move(records), idle});
+  if (!inquiry->records.empty()) parts_->ask_partners(inquiry);
+  return inquiry;
+}
+
+Listing Server::listing_of(Time now, const RecordId& record) {
+  parts_->set_time(now);
+  const Head head = parts_->context.records.head_of(record);
+  return {record,
+          head.log.node.end.position,
+          head.bytes,
+          head.idle_time(parts_->journal.meta().calendar),
+          parts_->connections.has_any(record),
+          head.removed.has_value(),
+          head.suspension.is_on()};
+}
+
+std::optional<Listing> Server::listing_after(Time now, const RecordId& record) {
   const std::optional<RecordId> next = parts_->context.records.after(record);
-  if (!next) return std::nullopt;
-  const Head head = parts_->context.records.head_of(*next);
-  const Duration idle = parts_->journal.meta().calendar.age_of(
-      static_cast<int64_t>(head.minute) * 1min, head.last_use());
-  return Listing{*next,
-                 head.log.node.end.position,
-                 head.bytes,
-                 std::chrono::floor<std::chrono::minutes>(idle),
-                 parts_->connections.has_any(*next),
-                 head.removed.has_value(),
-                 head.suspension.is_on()};
+  return next ? std::optional(listing_of(now, *next)) : std::nullopt;
 }
 
 void Server::remove(Time now, const RecordId& record) {
@@ -472,8 +498,7 @@ bool Server::withdraw_removal(Time now, const RecordId& record) {
 bool Server::set_suspended(Time now, const RecordId& record, bool is_suspended) {
   Record* found = parts_->context.records.find(record, now);
   if (!found || !found->has_log() || found->is_removed()) return false;
-  if (found->is_suspended() != is_suspended)
-    found->set_suspension({found->head().suspension.changes + 1});
+  found->set_suspension(found->head().suspension.next(is_suspended));
   return true;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <memory>
 #include <string>
 #include <vector>
@@ -110,10 +111,19 @@ struct Listing {
   RecordId record{};
   Position entries = 0;
   uint64_t bytes = 0;
-  Duration idle{};  // since it was last written
+  Duration idle{};  // since it was last written, or last had a host
   bool is_in_use = false;
   bool is_removed = false;
   bool is_suspended = false;
+};
+
+// A question to both partners, whether anyone has used some calls within a time.
+struct Inquiry {
+  static constexpr size_t kMostRecords = 48;  // which fit in one datagram
+
+  std::vector<RecordId> records;  // each answer takes out those that have been used
+  Duration idle{};
+  std::bitset<kMaxServers> awaited;  // the partners that have yet to answer
 };
 
 // Something that has happened to a call's meeting.
@@ -195,6 +205,12 @@ class Server {
   // Returns nothing unless this server hears that partner.
   std::optional<Releases> releases_of(size_t partner) const;
 
+  // The partners of which this server has taken in every notice up to some moment after `time`.
+  std::bitset<kMaxServers> partners_known_since(Time time) const;
+  // The server fills in the answers, and asks for as long as the caller holds the result.
+  std::shared_ptr<const Inquiry> inquire(Time now, std::vector<RecordId> records, Duration idle);
+
+  Listing listing_of(Time now, const RecordId& record);
   // The next record by its id.
   std::optional<Listing> listing_after(Time now, const RecordId& record);
   // Removes the record for good, here and at the other servers, unless the call has gone on there.
@@ -202,7 +218,8 @@ class Server {
   bool is_removed_by_quorum(Time now, const RecordId& record);
   // Undoes a removal that the disk has not confirmed yet. Returns false if it is too late for that.
   bool withdraw_removal(Time now, const RecordId& record);
-  // Takes effect here and at the other servers. Returns false if there is no such call. See
+  // Takes effect here and at the other servers. Returns false if there is no such call. A partner
+  // must be known since the command began, or a change that this server has missed may win. See
   // Suspension.
   bool set_suspended(Time now, const RecordId& record, bool is_suspended);
   bool has_quorum_for_suspension(Time now, const RecordId& record);
