@@ -73,7 +73,7 @@ test sanitize fuzz lint soak: stages
 
 stages:
 	$(call need,build test $(filter sanitize lint,$(goals:fuzz=sanitize)))
-	@$(PYTHON) tools/stages.py $(goals) --added $(PROGRAMS) $(CHECKS)
+	@$(PYTHON) tools/stages.py $(goals) --programs $(PROGRAMS) --checks $(CHECKS)
 
 quick: dev lint-format
 	$(call ctest,build-dev) --parallel $(JOBS) --timeout 120 --label-exclude 'slow|real-time' \

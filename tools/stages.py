@@ -1,6 +1,7 @@
 """Runs the stages of `make test`, `sanitize`, `fuzz`, `lint` and `soak`, side by side if it can.
 
-Each stage is a target of the Makefile. A stage that fails stops only those that need its result.
+Each stage is a target of the Makefile. It waits for all the stages whose results it needs, in
+whichever lane they are. A stage that fails stops only those that need it.
 """
 
 import argparse
@@ -10,6 +11,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import Future
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -23,7 +25,7 @@ CTEST_PROGRESS = re.compile(r"\s*Start +\d+: |\s*\d+/\d+ Test +#\d+: .* Passed "
 class Stage:
     goal: str
     target: str
-    needs: str | None = None
+    needs: tuple[str, ...] = ()
 
     @property
     def log(self) -> Path:
@@ -46,38 +48,41 @@ class Lane:
     niceness: int = 0
 
 
-def phases(goals: list[str], added: list[str]) -> list[list[Lane]]:
+def phases(goals: list[str], programs: list[str], checks: list[str]) -> list[list[Lane]]:
     """The lanes of a phase run together, and the kernel shares the cores among them."""
 
-    def release(target: str) -> Stage:
-        return Stage("test", target, needs="everything")
+    def release(target: str, *needs: str) -> Stage:
+        return Stage("test", target, ("everything", *needs))
 
-    def sanitized(target: str) -> Stage:
-        return Stage("sanitize", f"{target} BUILD=build-sanitize", needs="sanitized")
+    def sanitized(target: str, *needs: str) -> Stage:
+        return Stage("sanitize", f"{target} BUILD=build-sanitize", ("sanitized", *needs))
 
     # The sanitized tests are the longest, so they come first. clang-tidy has short jobs and no
     # timeouts, so it takes whatever the others leave.
     left_out = " LEAVE_OUT=volume" if "test" in goals else ""
+    added = [Stage("test" if "test" in goals else "sanitize", target) for target in programs]
+    added += [Stage("test", target) for target in checks]
     cpu_bound = [
         Lane([Stage("sanitize", "sanitized"), sanitized(f"virtual-time-tests{left_out}")]),
-        Lane([Stage("test", "everything"), release("cpu-bound-tests"),
+        Lane([Stage("test", "everything"), release("cpu-bound-tests", *programs),
               release("virtual-time-tests")], niceness=5),
-        Lane([Stage("test", target) for target in added], niceness=5),
+        Lane(added, niceness=5),
         Lane([Stage("fuzz", "fuzzers"), Stage("lint", "lint-cpp")], niceness=19),
         Lane([Stage("lint", "lint-format"), Stage("lint", "lint-python")]),  # one core each
     ]
     # A fuzzer's budget is wall time, so a busy machine would cut its search short.
-    fuzzing = [Lane([Stage("fuzz", "fuzz-runs", needs="fuzzers")])]
+    fuzzing = [Lane([Stage("fuzz", "fuzz-runs", ("fuzzers",))])]
     shared = " ARGS=--beside-sanitized" if "sanitize" in goals else ""
     real_time = [
         [Lane([release("real-time-tests")]), Lane([sanitized("real-time-tests")])],
         [Lane([release("lengthy-tests")]), Lane([sanitized("lengthy-tests")]),
-         Lane([release(f"process-tests{shared}")]), Lane([sanitized("process-tests")])],
+         Lane([release(f"process-tests{shared}", *programs)]),
+         Lane([sanitized("process-tests", *programs)])],
     ]
     long_fuzzers = "fuzzers FUZZ_SECONDS=600"
     soak = [Lane([Stage("soak", "planted-bugs"), Stage("soak", "long-search"),
                   Stage("soak", "fresh-seeds"), Stage("soak", long_fuzzers),
-                  Stage("soak", "fuzz-runs", needs=long_fuzzers), Stage("soak", "outside"),
+                  Stage("soak", "fuzz-runs", (long_fuzzers,)), Stage("soak", "outside"),
                   Stage("soak", "soak-pages"), Stage("soak", "operating-test")])]
     return [cpu_bound, fuzzing, *real_time, soak]
 
@@ -87,8 +92,11 @@ class Run:
         self._goals = goals
         self._began = time.monotonic()
         self._outcomes: dict[Stage, Outcome | None] = {}  # None if it could not run
+        self._ends: dict[str, Future[bool]] = {}  # whether each target has passed
 
     def run_phase(self, lanes: list[Lane]) -> None:
+        self._ends |= {stage.target: Future() for lane in lanes for stage in lane.stages
+                       if stage.goal in self._goals}
         threads = [threading.Thread(target=self._run_lane, args=[lane], daemon=True)
                    for lane in lanes]
         for thread in threads:
@@ -116,8 +124,12 @@ class Run:
         for stage in lane.stages:
             if stage.goal in self._goals:
                 self._outcomes[stage] = None
-                if stage.needs is None or self._has_passed(stage.needs):
-                    self._outcomes[stage] = self._run_stage(stage, lane.niceness)
+                try:
+                    if all(self._ends[need].result() for need in stage.needs):
+                        self._outcomes[stage] = self._run_stage(stage, lane.niceness)
+                finally:
+                    outcome = self._outcomes[stage]
+                    self._ends[stage.target].set_result(outcome is not None and outcome.passed)
 
     def _run_stage(self, stage: Stage, niceness: int) -> Outcome:
         say(f"== make {stage.target} > {stage.log}\n")
@@ -132,10 +144,6 @@ class Run:
         say(f"== make {stage.target} {'passed' if outcome.passed else 'FAILED'}"
             f" in {outcome.wall_s:.0f} s, with {outcome.cpu_s:.0f} s of CPU\n{''.join(lines)}")
         return outcome
-
-    def _has_passed(self, target: str) -> bool:
-        return any(stage.target == target and outcome and outcome.passed
-                   for stage, outcome in list(self._outcomes.items()))
 
     def _elapsed_s(self) -> float:
         return time.monotonic() - self._began
@@ -154,12 +162,14 @@ def say(text: str) -> None:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("goals", nargs="+", choices=["test", "sanitize", "fuzz", "lint", "soak"])
-    parser.add_argument("--added", nargs="*", default=[], metavar="TARGET",
+    parser.add_argument("--programs", nargs="*", default=[], metavar="TARGET",
+                        help="what the tests in Python need, beside a build")
+    parser.add_argument("--checks", nargs="*", default=[], metavar="TARGET",
                         help="further stages of `test` that are bound by the CPU")
     options = parser.parse_args()
     LOGS.mkdir(exist_ok=True)
     run = Run(options.goals)
-    for lanes in phases(options.goals, options.added):
+    for lanes in phases(options.goals, options.programs, options.checks):
         run.run_phase(lanes)
     return 0 if run.report() else 1
 
