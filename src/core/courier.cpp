@@ -85,10 +85,16 @@ std::optional<TrafficKey> Courier::key_for(const Name& name, MemberId other) con
                                std::bit_cast<std::array<uint8_t, sizeof run>>(run))};
 }
 
+bool Courier::is_over(const Held& message) const {
+  return message.expires <= context_.now || message.meeting < call_.ledger->meeting_began();
+}
+
 Courier::Held& Courier::originate(MemberId to, Duration lifetime) {
   const Contact& self = transport_.self();
-  return hold(
-      {.name = {self.id, self.boot, ++last_number_}, .to = to, .expires = context_.now + lifetime});
+  return hold({.name = {self.id, self.boot, ++last_number_},
+               .to = to,
+               .expires = context_.now + lifetime,
+               .meeting = call_.ledger->meeting_began()});
 }
 
 Courier::Held& Courier::hold(Held message) {
@@ -121,7 +127,10 @@ void Courier::on_message(const Contact& from, Reader& body) {
   Held message{.name = read_as<Name>(body)};
   Duration life{};
   ByteView content;
-  if (kind == Kind::kMessage) Decoder{body}(message.to, message.is_ack, life, content);
+  if (kind == Kind::kMessage) {
+    Decoder{body}(message.to, message.is_ack, life, content);
+    Decoder{body}.trailing_extensions(extension<1>(message.meeting));
+  }
   if (!body.ok() || kind > Kind::kGot || life > kLongestMessageLife ||
       content.size() > kMaxChatBytes + kTagBytes)
     return body.fail();
@@ -134,7 +143,10 @@ void Courier::on_message(const Contact& from, Reader& body) {
   Message got(Channel::kCourier, Priority::kRoutine);
   Encoder{got}(Kind::kGot, message.name);
   transport_.send(from.id, got);
-  if (seen_.contains(message.name)) return;
+  // A member of 0.6.0 does not name the meeting.
+  const control::Position meeting = call_.ledger->meeting_began();
+  if (message.meeting == 0) message.meeting = meeting;
+  if (seen_.contains(message.name) || message.meeting < meeting) return;
   message.body.assign(content.begin(), content.end());
   message.expires = context_.now + life;
   message.handing(from.id).again_at = kNever;
@@ -179,9 +191,9 @@ void Courier::take(const Held& message) {
 
 void Courier::on_timer() {
   for (Held& message : held_) {
-    if (message.expires <= context_.now) give_up(message);
+    if (is_over(message)) give_up(message);
   }
-  std::erase_if(held_, [this](const Held& message) { return message.expires <= context_.now; });
+  std::erase_if(held_, [this](const Held& message) { return is_over(message); });
   next_round_ = held_.empty() ? kNever : context_.now + kRound;
   if (held_.empty()) {
     latest_.clear();
@@ -204,6 +216,7 @@ void Courier::hand_on(MemberId neighbour) {
     Message message(Channel::kCourier, Priority::kRoutine);
     Encoder{message}(Kind::kMessage, held.name, held.to, held.is_ack, held.expires - context_.now,
                      ByteView(held.body));
+    Encoder{message}.trailing_extensions(extension<1>(held.meeting));
     transport_.send(neighbour, message);
   }
 }

@@ -14,7 +14,8 @@ namespace lanternhall {
 
 // Carries applications' messages that are not stored, such as captions. They need no host and no
 // server. Until a message expires, each member hands it to every neighbour in the tree that has not
-// confirmed it, so it also reaches those who are moved or orphaned meanwhile.
+// confirmed it, so it also reaches those who are moved or orphaned meanwhile. It also
+// expires when the next meeting begins, since a newcomer is shown nothing of earlier ones.
 //
 // A private one goes the same way, sealed under a key that only the two identities can derive. Its
 // recipient sends an acknowledgement back.
@@ -52,6 +53,7 @@ class Courier {
     bool is_ack = false;  // it acknowledges the private message that its body names
     Bytes body;
     Time expires;
+    control::Position meeting = 0;  // where the meeting in which it was sent began
     std::vector<Handing> handings;
     std::optional<RequestId> request;  // that waits for the acknowledgement
 
@@ -60,6 +62,7 @@ class Courier {
 
   Reason objection_to(const Request& request, const Member* recipient);
   bool is_in_call(MemberId member) const;
+  bool is_over(const Held& message) const;
   Held& originate(MemberId to, Duration lifetime);
   Held& hold(Held message);
   void give_up(Held& message);

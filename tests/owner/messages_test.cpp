@@ -85,5 +85,19 @@ TEST_F(Messages, NoneReachesSomeoneWhoWasKicked) {
   EXPECT_THAT(got("di"), IsEmpty());
 }
 
+TEST_F(Messages, ThatABotHoldsDoNotReachTheNextMeeting) {
+  call.join("bot", {.is_service = true});
+  EXPECT_EQ(ask("ada", message("of the first meeting", "", 30s)), "");
+  call.run_for(500ms);
+  for (const char* name : {"di", "cy", "bo", "ada"}) leave(name);
+  call.join("ed");
+  come_back("ada");
+  call.run_for(2s);
+  EXPECT_EQ(ask("ada", message("of the second")), "");
+  call.run_for(1s);
+  EXPECT_THAT(got("bot"), ElementsAre("of the first meeting", "of the second"));
+  EXPECT_THAT(got("ed"), ElementsAre("of the second"));
+}
+
 }  // namespace
 }  // namespace lanternhall::story
