@@ -71,7 +71,6 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
     reader_went_first_ |= !leaving_ && out_.has_lost_reader();
     session_.leave(boot_time());
   }
-  bool keeps_devices_on(const Event& event);
   void leave_if_unread();
   void on_output_failed(int cause, bool for_good);
   void fail(std::string_view why);
@@ -94,8 +93,6 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
   std::unique_ptr<View> view_;
   std::optional<Input> input_;
   Timer reader_{loop_, [this] { on_ended(); }};
-  std::optional<Devices> standing_wish_;  // of an unattended peer
-  bool is_microphone_muted_ = false;
   bool leaving_ = false;
   bool reader_went_first_ = false;
   bool output_failed_ = false;
@@ -119,14 +116,9 @@ PeerProgram::PeerProgram(const PeerProgramOptions& options)
     view_->on_warning(error.what());  // a failed system call costs only what needed it
   });
   view_->on_ready(addresses());
-  if (options.is_unattended) session_.set_devices(boot_time(), standing_wish_.emplace());
+  if (options.is_unattended) session_.leave_unattended(boot_time());
   input_.emplace(loop_, STDIN_FILENO, [this](std::string_view chunk) {
-    const Devices before = session_.devices();
     view_->on_input(chunk);
-    if (standing_wish_ && session_.devices() != before) {
-      standing_wish_ = session_.devices();
-      is_microphone_muted_ = false;
-    }
     leave_if_unread();
   });
 }
@@ -156,22 +148,7 @@ void PeerProgram::on_ended() {
   reader_.set(boot_time() + kLookAtReaderEvery);
 }
 
-// Its operator has asked for this in advance. A mute holds the media back for as long as it stands,
-// but a mute of the microphone alone has no end, and so holds until a whole mute replaces it.
-bool PeerProgram::keeps_devices_on(const Event& event) {
-  const auto* off = std::get_if<MicrophoneMuted>(&event);
-  if (!standing_wish_ || !off) return false;
-  if (!off->is_by_absence()) is_microphone_muted_ = !off->is_whole_mute;
-  if (!off->is_by_absence() && !off->is_whole_mute) return false;
-  Devices devices = *standing_wish_;
-  devices.microphone &= !is_microphone_muted_;
-  session_.set_devices(boot_time(), devices);
-  if (off->is_by_absence()) view_->on_warning("they are on again, since this peer is unattended");
-  return true;
-}
-
 void PeerProgram::on_event(const Event& event) {
-  if (keeps_devices_on(event)) return;
   ports_.on_event(event);
   out_.set_inheriting(session_.is_inherited(event));
   view_->on_event(event);

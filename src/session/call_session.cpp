@@ -60,10 +60,11 @@ CallSession::CallSession(Membership membership, Platform& platform, Listener& li
       incoming_(peer_, listener),
       peer_(std::move(membership.config), membership.stored, *this, now, platform.make_carrier()) {
   if (!failure().empty()) return;
-  const auto [microphone, camera] = saver_.profile().switches;
-  if (!microphone || !camera) peer_.set_devices(now, {microphone, camera});
+  const auto [microphone, camera, screen] = saver_.profile().switches;
+  if (!microphone || !camera || !screen) peer_.set_devices(now, {microphone, camera, screen});
   if (!microphone) warn({Cause::kStillSwitchedOff, "your microphone is still switched off"});
   if (!camera) warn({Cause::kStillSwitchedOff, "your camera is still switched off"});
+  if (!screen) warn({Cause::kStillSwitchedOff, "your screen is still switched off"});
   if (membership.stored.holds_log()) platform_.note_call(saver_.profile());
 }
 
@@ -219,7 +220,8 @@ void CallSession::set_devices(Time now, Devices devices, std::optional<RequestId
                               Time since) {
   const Devices before = this->devices();
   peer_.set_devices(advance(now), devices, since);
-  saver_.set_switches({devices.microphone, devices.camera});
+  saver_.set_switches({devices.microphone, devices.camera, devices.screen});
+  resumes_microphone_ = false;
   // A new folder's switches are on, so asking for that changes nothing.
   switched_on_before_entry_ |=
       !entered_ && devices.microphone && (!before.microphone || devices == before);
@@ -230,6 +232,11 @@ void CallSession::set_devices(Time now, Devices devices, std::optional<RequestId
     switched_on_since_foretold_ = true;
   }
   if (request) saver_.after_switches(now_, [this, request] { notify(Acked{*request}); });
+}
+
+void CallSession::leave_unattended(Time now) {
+  is_unattended_ = true;
+  set_devices(now, {});
 }
 
 // A run goes through old orders on its way in, and its user's choice is newer than those.
@@ -340,23 +347,31 @@ std::optional<MicrophoneMuted> CallSession::whole_mute_in(const Event& event) co
 }
 
 // Once, though a later run applies the event again: its user may have switched on since.
-bool CallSession::obey(const MicrophoneMuted& mute) {
-  if (mute.is_by_absence()) {
-    if (devices().microphone || devices().camera || devices().screen)
-      warn(
-          plainly("you were away from the meeting, so your microphone, camera and screen are off"));
-    set_devices(now_, {false, false, false});
+bool CallSession::is_news(const MicrophoneMuted& mute) {
+  if (mute.is_by_absence()) return true;
+  if (mute.index != 0 && mute.index <= saver_.profile().microphone_muted_at) return false;
+  // One that has no index of its own covers every event before it.
+  StoredProfile profile = saver_.profile();
+  profile.microphone_muted_at =
+      std::max(profile.microphone_muted_at, mute.index != 0 ? mute.index : announced_through_);
+  saver_.set_profile(std::move(profile));
+  return !mute.came_ahead && !precedes_switching_on(mute.index);
+}
+
+// Returns whether it switched anything off. An unattended member keeps its switches through all
+// that the gate enforces. A mute of the microphone alone has no end, and is only a switch.
+bool CallSession::switch_off(const MicrophoneMuted& mute) {
+  if (!mute.is_whole_mute && !mute.is_by_absence()) {
+    const bool was_wanted = devices().microphone || resumes_microphone_;
+    set_devices(now_, {false, devices().camera, devices().screen});
+    resumes_microphone_ = is_unattended_ && was_wanted;
     return true;
   }
-  if (mute.index != 0 && mute.index <= saver_.profile().microphone_muted_at) return false;
-  const bool is_news = !mute.came_ahead && !precedes_switching_on(mute.index);
-  const bool keeps_video = !mute.is_whole_mute;
-  if (is_news)
-    set_devices(now_, {false, keeps_video && devices().camera, keeps_video && devices().screen});
-  StoredProfile profile = saver_.profile();
-  profile.microphone_muted_at = std::max(profile.microphone_muted_at, mute.index);
-  saver_.set_profile(std::move(profile));
-  return is_news;
+  if (is_unattended_) return false;
+  if (mute.is_by_absence() && (devices().microphone || devices().camera || devices().screen))
+    warn(plainly("you were away from the meeting, so your microphone, camera and screen are off"));
+  set_devices(now_, {false, false, false});
+  return true;
 }
 
 void CallSession::note_announced(const Applied& event) {
@@ -371,10 +386,15 @@ void CallSession::note_announced(const Applied& event) {
 }
 
 void CallSession::announce(const Event& event) {
-  if (const auto* mute = std::get_if<MicrophoneMuted>(&event); mute && !obey(*mute)) return;
+  const auto* mute = std::get_if<MicrophoneMuted>(&event);
+  if (mute && !(is_news(*mute) && switch_off(*mute))) return;
   // Before the listener hears of it, so that a request which it makes in answer counts.
   const std::optional<MicrophoneMuted> whole_mute = whole_mute_in(event);
-  const bool switches_off = whole_mute && obey(*whole_mute);
+  const bool is_muted_anew = whole_mute && is_news(*whole_mute);
+  const bool switches_off = is_muted_anew && switch_off(*whole_mute);
+  // The unmute that ends this mute is the only way for a moderator to give the microphone back.
+  if (is_muted_anew && resumes_microphone_)
+    set_devices(now_, {true, devices().camera, devices().screen});
   incoming_.on_event(event);
   if (const auto* applied = std::get_if<Applied>(&event)) note_announced(*applied);
   if (const auto* mutes = std::get_if<UnsavedMutes>(&event); mutes && !mutes->self_muted_by.empty())

@@ -72,6 +72,9 @@ class CallSession final : private Driver {
   // What was taken in before `since` stays behind the switch, though it is read later.
   void set_devices(Time now, Devices devices, std::optional<RequestId> request = std::nullopt,
                    Time since = kNever);
+  // Nobody is there to switch devices on. So all come on now, and only set_devices() and a mute of
+  // the microphone alone switch one off.
+  void leave_unattended(Time now);
   void set_away(Time now, bool away, Time since = kNever);
   // Gives the cause if checked_watching() fails, and then changes nothing.
   [[nodiscard]] std::string watch(Time now, Watching watching);
@@ -153,7 +156,8 @@ class CallSession final : private Driver {
   bool precedes_switching_on(uint64_t index) const;
   std::optional<MicrophoneMuted> whole_mute_in(const Event& event) const;
   void note_announced(const Applied& event);
-  bool obey(const MicrophoneMuted& mute);
+  bool is_news(const MicrophoneMuted& mute);
+  bool switch_off(const MicrophoneMuted& mute);
   void announce(const Event& event);
   void end(const Event& last);
 
@@ -173,6 +177,8 @@ class CallSession final : private Driver {
   bool awaits_series_ = false;
   bool switched_on_since_foretold_ = false;  // the latest mute of this member
   bool switched_on_before_entry_ = false;
+  bool is_unattended_ = false;
+  bool resumes_microphone_ = false;  // it is unattended, and only a moderator wants it off
   std::deque<Event> events_;
   std::vector<Reason> warnings_;
 

@@ -82,7 +82,10 @@ Result<StoredProfile> decode_profile(ByteView bytes) {
   profile.kicked = ending == kKicked;
   profile.forked = ending == kForked;
   // Releases up to 0.2 end here, and 0.3 after the switches.
-  if (reader.remaining() > 0) profile.switches = {reader.flag(), reader.flag()};
+  if (reader.remaining() > 0) {
+    const bool microphone = reader.flag();
+    profile.switches = Switches::of_two(microphone, reader.flag());
+  }
   if (reader.remaining() > 0) profile.retired_codes = read_secrets(reader);
   if (reader.remaining() > 0) profile.switched_on_after = reader.varint();
   if (reader.remaining() > 0) profile.microphone_muted_at = reader.varint();

@@ -9,8 +9,17 @@ namespace lanternhall {
 struct Switches {
   bool microphone = true;
   bool camera = true;
+  bool screen = true;
+
+  // For what was stored without the screen. Whatever switches the screen off unasked switches the
+  // other two off with it.
+  static Switches of_two(bool microphone, bool camera) {
+    return {microphone, camera, microphone || camera};
+  }
   friend bool operator==(const Switches&, const Switches&) = default;
 };
+
+inline constexpr Switches kAllOff{false, false, false};
 
 // What a run that does not end in good order hands on, so that the next knows its retries.
 struct OpenRequests {
@@ -29,7 +38,7 @@ struct StoredProfile {
   Invite invite;
   std::vector<Secret> retired;  // of invites since replaced, oldest first
   bool kicked = false;          // in its last run
-  Switches switches;            // for a folder that has no SwitchFile
+  Switches switches;            // for a folder that has no SwitchFile. It lacks the screen
   std::vector<Secret> retired_codes;
   uint64_t switched_on_after = 0;    // the last event known when a device was last switched on
   uint64_t microphone_muted_at = 0;  // the last event that switched the microphone off

@@ -206,7 +206,8 @@ TEST_F(Library, AfterAMuteNothingIsSentUntilTheApplicationSwitchesOnAgain) {
   const CallEvent off = await(*bo, Type::kMicrophoneOff);
   EXPECT_EQ(off.name, "ada");
   EXPECT_TRUE(off.since_switched_on);
-  await(*bo, Type::kUnmute);
+  // Ada plays nothing of Bo's until she has applied the unmute too, which her disk may delay.
+  for (Call* call : {bo.get(), ada.get()}) await(*call, Type::kUnmute);
   for (const Track track : {Track::kAudio, Track::kScreen}) send(track, 2);
 
   bo->set_microphone(true);
@@ -217,6 +218,29 @@ TEST_F(Library, AfterAMuteNothingIsSentUntilTheApplicationSwitchesOnAgain) {
   EXPECT_EQ(first.packet, word);
   bo->set_screen(true);
   const Bytes slide = send(Track::kScreen, 3);
+  EXPECT_EQ(await(*ada, Type::kScreen).packet, slide);
+}
+
+TEST_F(Library, AScreenThatAMuteSwitchedOffStaysOffInTheNextRun) {
+  const auto ada = enter("ada");
+  auto bo = enter("bo");
+  const auto show = [&](uint16_t number) {
+    const Bytes keyframe{0x10, 0x50, 0x42, 0, 0x9d, 0x01, 0x2a, 0x80, 0x02, 0xe0, 0x01};
+    Bytes packet = rtp::serialise({true, 96, number, number * 9000U, 8, {}, keyframe});
+    bo->send_rtp(Track::kScreen, packet);
+    return packet;
+  };
+  for (const Action order : {Action::kMute, Action::kUnmute}) ada->request(order, "bo");
+  await(*bo, Type::kUnmute);
+  bo->set_microphone(true);
+  bo.reset();
+  await(*ada, Type::kLeave);
+  bo = enter("bo");
+  await(*ada, Type::kJoin);
+
+  show(1);
+  bo->set_screen(true);
+  const Bytes slide = show(2);
   EXPECT_EQ(await(*ada, Type::kScreen).packet, slide);
 }
 

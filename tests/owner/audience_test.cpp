@@ -72,5 +72,22 @@ TEST_F(Audience, TheLimitsAndTheFloorOutlastTheHostAndASnapshotButNotTheMeeting)
   EXPECT_EQ(call.peer("di").meeting().title, "Budget");
 }
 
+TEST_F(Audience, ALimitThatCameAndWentUnseenStillSwitchesDevicesOff) {
+  call.partition({"bo"});
+  ASSERT_EQ(ask("ada", kWhoMaySpeak, "moderators"), "");
+  call.run_for(1s);
+  ASSERT_EQ(ask("ada", kWhoMaySpeak, "everyone"), "");
+  call.heal();
+  ASSERT_TRUE(call.settle());
+  call.join("di");
+  for (const char* name : {"bo", "cy"}) {
+    const std::vector<MicrophoneMuted> mutes = call.diary(name).all<MicrophoneMuted>();
+    ASSERT_EQ(mutes.size(), 1U) << name;
+    EXPECT_TRUE(mutes[0].is_whole_mute && mutes[0].by == "ada");
+  }
+  for (const char* name : {"ada", "di"})
+    EXPECT_THAT(call.diary(name).all<MicrophoneMuted>(), IsEmpty()) << name;
+}
+
 }  // namespace
 }  // namespace lanternhall::story

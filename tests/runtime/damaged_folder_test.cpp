@@ -294,12 +294,20 @@ TEST_F(DamageBesideSwitches, LeavesThemOnAfterACrashIfTheHeaderIsWhole) {
 TEST_F(DamageBesideSwitches, SwitchesThemOffIfTheyHadNoFile) {
   fs::remove(folder / "switches");
   EXPECT_FALSE(stay_on_after_damage_from(0));
-  EXPECT_EQ(SwitchFile::read(folder), (Switches{false, false}));
+  EXPECT_EQ(SwitchFile::read(folder), kAllOff);
+}
+
+TEST_F(Damage, IsNotSeenInTheSwitchesOfAReleaseThatStoredNoScreen) {
+  const fs::path file = running->path() / "switches";
+  std::ofstream(file) << "microphone off\ncamera on \n";
+  EXPECT_EQ(SwitchFile::read(running->path()), (Switches{false, true, true}));
+  std::ofstream(file) << "microphone off\ncamera off\n";
+  EXPECT_EQ(SwitchFile::read(running->path()), kAllOff);
 }
 
 TEST_F(Damage, SwitchesNothingOn) {
   const fs::path file = running->path() / "switches";
-  const Switches off{false, false};
+  const Switches off = kAllOff;
   SwitchFile(running->path(), {}).write(off);
   const std::string intact = content_of(file);
   for (size_t offset = 0; offset < intact.size(); ++offset) {

@@ -163,6 +163,7 @@ void Applier::carry_out(const Entry& entry, const Outcome& outcome) {
       (entry.kind == EntryKind::kKick || (entry.kind == EntryKind::kPromote && about_self)))
     client->refresh();
   if (entry.kind == EntryKind::kDeleteChat) follow_deletion(entry);
+  unseen_limit_.follow(replica_);
   if (outcome.event && mutes_own_microphone(entry, outcome)) {
     const bool came_ahead = outbox_.waiting_orders().has_muted_microphone(entry);
     replica_.context.driver.notify(

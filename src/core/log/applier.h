@@ -3,6 +3,7 @@
 #include "core/log/exit.h"
 #include "core/log/meeting_end.h"
 #include "core/log/reporter.h"
+#include "core/log/unseen_limit.h"
 
 namespace lanternhall::control {
 
@@ -57,6 +58,7 @@ class Applier {
   Exit& exit_;
   MeetingEnd& meeting_end_;
   Alarm& alarm_;
+  UnseenLimit unseen_limit_;
   bool has_shown_events_ = false;
 };
 

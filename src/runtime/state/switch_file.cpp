@@ -14,9 +14,13 @@ namespace {
 
 constexpr const char* kFileName = "switches";
 
+// Release 0.6.0 wrote only the first two lines.
+constexpr size_t kBytesOfTwo = std::string_view("microphone off\ncamera off\n").size();
+
 std::string text_of(Switches switches) {
-  return fmt::format("microphone {:3}\ncamera {:3}\n", switches.microphone ? "on" : "off",
-                     switches.camera ? "on" : "off");
+  const auto word = [](bool is_on) { return is_on ? "on" : "off"; };
+  return fmt::format("microphone {:3}\ncamera {:3}\nscreen {:3}\n", word(switches.microphone),
+                     word(switches.camera), word(switches.screen));
 }
 
 std::optional<std::string> content_in(const std::filesystem::path& folder) {
@@ -34,8 +38,10 @@ std::optional<std::string> content_in(const std::filesystem::path& folder) {
 std::optional<Switches> SwitchFile::read(const std::filesystem::path& folder) {
   const std::optional<std::string> text = content_in(folder);
   if (!text) return std::nullopt;
-  return Switches{text->starts_with("microphone on"),
-                  text->find("\ncamera on") != std::string::npos};
+  const bool microphone = text->starts_with("microphone on");
+  const bool camera = text->find("\ncamera on") != std::string::npos;
+  if (text->size() == kBytesOfTwo) return Switches::of_two(microphone, camera);
+  return Switches{microphone, camera, text->find("\nscreen on") != std::string::npos};
 }
 
 void SwitchFile::switch_all_off(const std::filesystem::path& folder) {

@@ -35,7 +35,8 @@ Switches switches_in_profile(StateFolder& folder) {
 }
 
 Switches on_in_both(Switches one, Switches other) {
-  return {one.microphone && other.microphone, one.camera && other.camera};
+  return {one.microphone && other.microphone, one.camera && other.camera,
+          one.screen && other.screen};
 }
 
 // Nothing unless the file of switches has the last word. Beside a database that a release up to 0.3
@@ -53,7 +54,7 @@ Switches on_in_file_and_profile(StateFolder& folder) {
 Switches on_in_every_copy(StateFolder& outer) {
   Switches switches = on_in_file_and_profile(outer);
   for (const fs::path& copy : moved_copies(outer.path(), std::nullopt)) {
-    Switches its{false, false};
+    Switches its = kAllOff;
     failure_of([&] {
       StateFolder folder(copy);
       its = on_in_file_and_profile(folder);
@@ -72,8 +73,7 @@ size_t length_of_log(StateFolder& folder, uint64_t call) {
 // That with the longest log. `outer` is missing if it is in use or damaged.
 ChosenFolder newest_copy(const fs::path& given, std::optional<ChosenFolder> outer, uint64_t call) {
   size_t longest = outer ? length_of_log(outer->folder, call) : 0;
-  const Switches switches =
-      outer ? outer->switches : SwitchFile::read(given).value_or(Switches{false, false});
+  const Switches switches = outer ? outer->switches : SwitchFile::read(given).value_or(kAllOff);
   std::optional<ChosenFolder> newest = std::move(outer);
   for (const fs::path& path : moved_copies(given, call)) {
     ChosenFolder copy = open_folder(path);
