@@ -27,6 +27,7 @@ export function downloadAll(files) {
 export function drawSaving({ files, has_earlier_minutes, may }) {
   left = files;
   for (const button of all("[data-saves=signed_minutes]")) button.hidden = files ? !files.signed_minutes : !may.chair;
+  for (const button of all("[data-saves=earlier_signed_minutes]")) button.hidden = !may.chair || !has_earlier_minutes;
   byId("keepsakes").hidden = !files;
   for (const button of all("[data-saves=earlier_minutes]")) button.hidden = !has_earlier_minutes;
 }

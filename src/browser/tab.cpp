@@ -287,9 +287,9 @@ void Tab::start(Time now, KeptMember kept) {
   member_.emplace(std::move(*membership), static_cast<Platform&>(*this), now,
                   [this](const Event& event) { report(event); });
   if (!session().failure().empty()) return fail(session().failure());
-  member_->sign_minutes = [this](uint64_t index) {
+  member_->sign_minutes = [this](WhichMeetings which, uint64_t index) {
     const KeptMember& stored = store_->kept();
-    return sign_minutes(stored.state, stored.profile, stored.identity, index);
+    return sign_minutes(stored.state, stored.profile, stored.identity, which, index);
   };
   member_->recall(std::move(past.minutes));
 }

@@ -25,7 +25,7 @@ std::string content_of(const std::string& path) {
 
 Json json_of(const VerifiedMinutes& minutes) {
   Json votes = Json::array();
-  for (const auto& [result, ballots] : minutes.votes) {
+  for (const auto& [result, ballots, is_electorate_checked] : minutes.votes) {
     Json cast = Json::array();
     for (const auto& [name, account, choice] : ballots)
       cast.push_back({{"name", name}, {"account", account}, {"choice", choice}});
@@ -35,8 +35,10 @@ Json json_of(const VerifiedMinutes& minutes) {
                      {"totals", result.totals},
                      {"open", result.is_open},
                      {"ballots", std::move(cast)}});
-    if (!result.is_open)
-      votes.back().update({{"electorate", result.electorate}, {"fingerprint", result.fingerprint}});
+    if (result.is_open) continue;
+    votes.back().update({{"electorate", result.electorate},
+                         {"electorate_checked", is_electorate_checked},
+                         {"fingerprint", result.fingerprint}});
   }
   return {{"call", minutes.call},
           {"signer", {{"name", minutes.signer}, {"account", minutes.signers_account}}},
@@ -58,7 +60,7 @@ void print_verdict(const VerifiedMinutes& minutes) {
     fmt::print("{} votes were opened before these events, and cannot be recounted from them.\n",
                minutes.partial_votes);
   }
-  for (const auto& [result, ballots] : minutes.votes) {
+  for (const auto& [result, ballots, is_electorate_checked] : minutes.votes) {
     fmt::print("\nVote {}: {}\n", result.index, printable(result.question));
     for (size_t at = 0; at < result.choices.size(); ++at) {
       fmt::print("  {}: {}\n", printable(result.choices[at]), result.totals[at]);
@@ -68,9 +70,13 @@ void print_verdict(const VerifiedMinutes& minutes) {
     }
     if (result.is_open) {
       fmt::print("  It is not closed in these minutes, so this is no result.\n");
-    } else {
+    } else if (is_electorate_checked) {
       fmt::print("  {} of {} voted. Fingerprint {}\n", ballots.size(), result.electorate,
                  result.fingerprint);
+    } else {
+      fmt::print("  {} voted. Fingerprint {}\n", ballots.size(), result.fingerprint);
+      fmt::print("  The signer says that {} could vote. The fingerprint does not cover that.\n",
+                 result.electorate);
     }
   }
 }
@@ -82,6 +88,7 @@ void add_events_commands(CLI::App& app) {
     std::string path;
     std::string identity;
     std::string call;
+    uint64_t meeting = 0;
     bool json = false;
   };
   const auto given = std::make_shared<Options>();
@@ -93,12 +100,18 @@ void add_events_commands(CLI::App& app) {
   });
 
   CLI::App& minutes = *app.add_subcommand(
-      "export", "Print the signed minutes of the latest meeting in a moderator's state folder");
+      "export", "Print the signed minutes of a meeting in a moderator's state folder");
   add_text(minutes, "--state-dir", "DIR", given->path, "No member may be running on it")
       ->required();
   add_text(minutes, "--identity", "FILE", given->identity, "Its key (default: in the folder)");
-  minutes.callback(
-      [given] { std::fputs(signed_minutes_in(given->path, given->identity).c_str(), stdout); });
+  minutes
+      .add_option("--meeting", given->meeting,
+                  "The index of any of its events, such as a vote's (default: the latest meeting)")
+      ->type_name("INDEX")
+      ->check(CLI::PositiveNumber.description(""));
+  minutes.callback([given] {
+    std::fputs(signed_minutes_in(given->path, given->identity, given->meeting).c_str(), stdout);
+  });
 
   CLI::App& verify = *app.add_subcommand("verify", "Check signed minutes, and recount their votes");
   verify.add_option("file", given->path, "As the page or `export` saved it")->required();

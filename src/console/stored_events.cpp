@@ -43,14 +43,18 @@ std::vector<Json> logged_lines_in(const std::filesystem::path& path) {
   return logged_lines(stored, or_throw(decode_profile(folder.profile())).member);
 }
 
-std::string signed_minutes_in(const std::filesystem::path& path, std::filesystem::path identity) {
+std::string signed_minutes_in(const std::filesystem::path& path, std::filesystem::path identity,
+                              uint64_t index) {
   StateFolder folder = folder_at(path);
   if (identity.empty()) identity = path / "identity";
   if (!std::filesystem::exists(identity))
     throw std::runtime_error(identity.native() + " is missing, so give the member's --identity");
   const StoredState stored = whole_log_in(folder);
   const StoredProfile profile = or_throw(decode_profile(folder.profile()));
-  return or_throw(sign_minutes(stored, profile, load_identity(identity)));
+  return or_throw(
+      or_throw(sign_minutes(stored, profile, load_identity(identity), {.holding = index}))
+          .front()
+          .file);
 }
 
 }  // namespace lanternhall

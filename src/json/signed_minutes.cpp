@@ -6,6 +6,7 @@
 #include "core/keeper/wire/encoding.h"
 #include "core/log/replay.h"
 #include "core/log/replica/access_list.h"
+#include "json/logged_meetings.h"
 #include "session/text.h"
 
 namespace lanternhall {
@@ -15,6 +16,9 @@ namespace {
 using Line = nlohmann::json;
 
 constexpr int kMostDepth = 4;
+// Of the digest after each line, the signature's line has this many bytes. They prove nothing, and
+// only tell which line was changed.
+constexpr size_t kMarkBytes = 3;
 
 std::string text_in(const Line& line, const char* key) {
   const auto field = line.find(key);
@@ -26,20 +30,30 @@ uint64_t number_in(const Line& line, const char* key) {
   return field != line.end() && field->is_number_unsigned() ? field->get<uint64_t>() : 0;
 }
 
+// An empty line unless every reader of JSON would read the text alike. Some take the first of a
+// repeated key and some the last, and this parser stops at a NUL while a terminal goes on.
 Line parsed(std::string_view text) {
-  bool is_too_deep = false;
-  const auto bound_depth = [&](int depth, Line::parse_event_t /*event*/, const Line& /*value*/) {
-    is_too_deep |= depth > kMostDepth;
-    return depth <= kMostDepth;
+  bool is_plain = text.find('\0') == std::string_view::npos;
+  std::vector<std::set<std::string>> keys;  // of each object that is open
+  const auto watch = [&](int depth, Line::parse_event_t event, const Line& value) {
+    is_plain &= depth <= kMostDepth;
+    if (!is_plain) return false;
+    if (event == Line::parse_event_t::object_start) keys.emplace_back();
+    if (event == Line::parse_event_t::object_end) keys.pop_back();
+    if (event == Line::parse_event_t::key)
+      is_plain = keys.back().insert(value.get<std::string>()).second;
+    return true;
   };
-  Line line = Line::parse(text, bound_depth, /*allow_exceptions=*/false);
-  return line.is_object() && !is_too_deep ? line : Line();
+  Line line = Line::parse(text, watch, /*allow_exceptions=*/false);
+  return line.is_object() && is_plain ? line : Line();
 }
 
 Secret chained(const Secret& so_far, const Line& line) {
   return real_suite().hash(so_far,
                            bytes_of_text(line.dump(-1, ' ', true, Line::error_handler_t::replace)));
 }
+
+ByteView mark_of(const Secret& digest) { return ByteView(digest).first(kMarkBytes); }
 
 Bytes signed_part(const Secret& digest) {
   return keeper::encode(std::string_view("lanternhall minutes"), digest);
@@ -77,20 +91,6 @@ Replayed replayed(const StoredState& stored, MemberId member, uint64_t known_thr
                                .on_end = std::move(on_end)};
   replay.run(stored, stored.starts, UINT64_MAX, member);
   return log;
-}
-
-std::span<const Json> latest_meeting(std::span<const Json> lines) {
-  const auto is_in_doubt = [](const Json& line) { return line.contains("unconfirmed"); };
-  lines = {lines.begin(), std::ranges::find_if(lines, is_in_doubt)};
-  const auto has_substance = [](const Json& line) {
-    return line.contains("kind") && line["kind"] != "join" && line["kind"] != "leave";
-  };
-  const auto begins = [](const Json& line) { return line.contains("begins_meeting"); };
-  const auto last = std::find_if(lines.rbegin(), lines.rend(), has_substance);
-  if (last == lines.rend()) return {};
-  const auto first = std::find_if(last, lines.rend(), begins);
-  return {first == lines.rend() ? lines.begin() : first.base() - 1,
-          std::find_if(last.base(), lines.end(), begins)};
 }
 
 // Checks a file's lines in their order.
@@ -207,12 +207,16 @@ std::string Auditor::count_ballot(const Line& line) {
 
 std::string Auditor::close_vote(const Line& line) {
   const voting::Count count = *std::exchange(count_, std::nullopt);
-  if (text_in(line, "fingerprint") != count.fingerprint() ||
-      line.value("totals", Line()) != Line(count.totals()))
-    return "the result is not that of the ballots above, so one was changed or left out";
-  VoteState& result = minutes.votes.back().result;
+  RecountedVote& vote = minutes.votes.back();
+  VoteState& result = vote.result;
   result.is_open = false;
   result.electorate = static_cast<uint32_t>(number_in(line, "electorate"));
+  result.fingerprint = text_in(line, "fingerprint");
+  vote.is_electorate_checked = result.fingerprint == count.fingerprint(result.electorate);
+  if ((!vote.is_electorate_checked && result.fingerprint != count.fingerprint()) ||
+      line.value("totals", Line()) != Line(count.totals()))
+    return "the result is not that of the ballots above, so it or one of them was changed or left "
+           "out";
   return {};
 }
 
@@ -225,22 +229,27 @@ std::vector<Json> logged_lines(const StoredState& stored, MemberId member, uint6
 std::string signed_lines(std::span<const Json> lines, const SigningKey& key, const Signer& signer) {
   std::string file;
   Secret digest{};
+  Bytes marks;
   for (const Json& line : lines) {
     const std::string text = line_of(line);
     digest = chained(digest, parsed(text));
+    std::ranges::copy(mark_of(digest), std::back_inserter(marks));
     file += text;
   }
-  Json last{{"event", "signature"},  {"call", signer.call},
-            {"name", signer.name},   {"key", to_base64url(key.key)},
-            {"grant", signer.grant}, {"authority", to_base64url(signer.authority)}};
+  Json last{{"event", "signature"},        {"call", signer.call},
+            {"name", signer.name},         {"key", to_base64url(key.key)},
+            {"grant", signer.grant},       {"authority", to_base64url(signer.authority)},
+            {"marks", to_base64url(marks)}};
   digest = chained(digest, parsed(line_of(last)));
   last["signature"] = to_base64url(real_suite().sign(key, signed_part(digest)));
   file += line_of(last);
   return file;
 }
 
-Result<std::string> sign_minutes(const StoredState& stored, const StoredProfile& profile,
-                                 const Secret& identity, uint64_t known_through) {
+Result<std::vector<SignedMinutes>> sign_minutes(const StoredState& stored,
+                                                const StoredProfile& profile,
+                                                const Secret& identity, WhichMeetings which,
+                                                uint64_t known_through) {
   const CipherSuite& suite = real_suite();
   const SigningKey key = suite.signing_key(identity);
   const PeerConfig config{.suite = &suite, .beacon = beacon_of(profile.invite)};
@@ -253,14 +262,20 @@ Result<std::string> sign_minutes(const StoredState& stored, const StoredProfile&
   if (suite.member_id(key.key) != profile.member) return Failure{"that is another member's key"};
   if (!own || !own->chairs()) return Failure{"only a moderator can sign the minutes"};
   if (!authority) return Failure{control::explain(control::Verdict::kNoOwner).text};
-  const std::span<const Json> lines = latest_meeting(log.lines);
-  if (lines.empty()) return Failure{"nothing has happened yet that the minutes could hold"};
-  const std::string file = signed_lines(
-      lines, key, {call_id_of(profile.invite), own->name, log.grant, keeper::encode(*authority)});
-  // As when this member has missed ballots.
-  if (const Result<VerifiedMinutes> check = verify_minutes(file); !check)
-    return Failure{"this member's minutes would not pass: " + check.why()};
-  return file;
+  const Signer signer{call_id_of(profile.invite), own->name, log.grant, keeper::encode(*authority)};
+  std::vector<SignedMinutes> all;
+  for (const LoggedMeeting& meeting : chosen(meetings_in(log.lines), which)) {
+    Result<std::string> file = signed_lines(meeting.lines, key, signer);
+    // As when this member has missed ballots.
+    if (const Result<VerifiedMinutes> check = verify_minutes(*file); !check)
+      file = Failure{"this member's minutes would not pass: " + check.why()};
+    all.push_back({meeting.began_ms(), std::move(file)});
+  }
+  if (!all.empty()) return all;
+  if (which.holding != 0)
+    return Failure{fmt::format("this member holds no event with the index {}", which.holding)};
+  return Failure{which.earlier ? "this member holds no earlier meeting"
+                               : "nothing has happened yet that the minutes could hold"};
 }
 
 Result<VerifiedMinutes> verify_minutes(std::string_view file) {
@@ -275,6 +290,9 @@ Result<VerifiedMinutes> verify_minutes(std::string_view file) {
   Auditor auditor;
   if (std::string fault = auditor.take_signer(last); !fault.empty()) return Failure{fault};
   Secret digest{};
+  const Bytes marks = from_base64url(text_in(last, "marks")).value_or(Bytes{});
+  size_t marked = 0;
+  size_t first_changed = 0;
   file = file.substr(0, last_begins);
   for (size_t number = 1; !file.empty(); ++number) {
     const std::string_view text = file.substr(0, file.find('\n') + 1);
@@ -284,11 +302,16 @@ Result<VerifiedMinutes> verify_minutes(std::string_view file) {
     if (const std::string fault = auditor.take(line); !fault.empty())
       return Failure{fmt::format("line {}: {}", number, fault)};
     digest = chained(digest, line);
+    const size_t at = std::exchange(marked, marked + kMarkBytes);
+    if (first_changed == 0 && marked <= marks.size() &&
+        !std::ranges::equal(mark_of(digest), ByteView(marks).subspan(at, kMarkBytes)))
+      first_changed = number;
   }
   last.erase("signature");
-  if (!real_suite().verify(key, signed_part(chained(digest, last)), signature))
-    return Failure{"a line was changed, added or left out after the minutes were signed"};
-  return std::move(auditor.minutes);
+  if (real_suite().verify(key, signed_part(chained(digest, last)), signature))
+    return std::move(auditor.minutes);
+  const std::string fault = "a line was changed, added or left out after the minutes were signed";
+  return Failure{first_changed == 0 ? fault : fmt::format("line {}: {}", first_changed, fault)};
 }
 
 }  // namespace lanternhall

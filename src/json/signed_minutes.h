@@ -3,6 +3,7 @@
 #include "core/boundary/storage.h"
 #include "core/crypto/cipher_suite.h"
 #include "json/json_events.h"
+#include "json/minutes_request.h"
 #include "session/stored_profile.h"
 
 // A meeting's events as JSON lines, with a moderator's signature as the last. Anyone can check the
@@ -14,9 +15,11 @@ namespace lanternhall {
 std::vector<Json> logged_lines(const StoredState& stored, MemberId member,
                                uint64_t known_through = 0);
 
-// Of the latest meeting in which more happened than coming and going.
-Result<std::string> sign_minutes(const StoredState& stored, const StoredProfile& profile,
-                                 const Secret& identity, uint64_t known_through = 0);
+// Of at least one meeting, oldest first.
+Result<std::vector<SignedMinutes>> sign_minutes(const StoredState& stored,
+                                                const StoredProfile& profile,
+                                                const Secret& identity, WhichMeetings which,
+                                                uint64_t known_through = 0);
 
 // Whose signature it is, and what shows that they moderate: a grant, or a keeper::Authority.
 struct Signer {
@@ -35,6 +38,8 @@ struct RecountedVote {
   };
   VoteState result;  // is_open if the minutes do not have its closing
   std::vector<Ballot> ballots;
+  // Its fingerprint covers its electorate. Otherwise that number is only the signer's word.
+  bool is_electorate_checked = false;
 };
 
 struct VerifiedMinutes {

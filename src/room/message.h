@@ -65,6 +65,9 @@ struct SetClock {
 // The answer has the files.
 struct Save {
   std::string what;
+  uint64_t meeting = 0;  // for signed minutes, the index of any of its events
+
+  bool is_signed() const { return what == "signed_minutes" || what == "earlier_signed_minutes"; }
 };
 
 using PageRequest = std::variant<Chat, DoubtedChat, Order, ByName, CastBallot, SendMessage, Watch,

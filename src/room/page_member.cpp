@@ -94,8 +94,8 @@ uint64_t PageMember::send_message(std::string_view body, const CallMember& to,
   return submit(message_for(body, to, life));
 }
 
-Result<std::string> PageMember::signed_minutes() const {
-  return sign_minutes ? sign_minutes(taken_through_) : Participant::signed_minutes();
+Result<std::vector<SignedMinutes>> PageMember::signed_minutes(WhichMeetings which) const {
+  return sign_minutes ? sign_minutes(which, taken_through_) : Participant::signed_minutes(which);
 }
 
 uint64_t PageMember::submit(Request request) {

@@ -32,7 +32,8 @@ class PageMember final : private CallSession::Listener, private Participant {
   Time next_deadline() const { return std::min(session_.next_deadline(), media_.deadline()); }
 
   // From the stored log, which the call has confirmed as far as that index.
-  std::function<Result<std::string>(uint64_t index)> sign_minutes;
+  std::function<Result<std::vector<SignedMinutes>>(WhichMeetings which, uint64_t index)>
+      sign_minutes;
 
  private:
   void on_event(const Event& event) override;
@@ -56,7 +57,7 @@ class PageMember final : private CallSession::Listener, private Participant {
   uint64_t vote(uint64_t index, std::string_view choice) override;
   uint64_t send_message(std::string_view body, const CallMember& to,
                         std::chrono::milliseconds life) override;
-  Result<std::string> signed_minutes() const override;
+  Result<std::vector<SignedMinutes>> signed_minutes(WhichMeetings which) const override;
   std::string watch(const WatchOptions& options) override;
   void set_switch(Track track, bool on) override;
   void set_screen_sound(bool on) override;

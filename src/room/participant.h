@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/base/result.h"
+#include "json/minutes_request.h"
 #include "lanternhall/call.h"
 
 namespace lanternhall::room {
@@ -42,7 +42,7 @@ class Participant {
   virtual std::string link() const { return {}; }
   virtual void keep_events_after(uint64_t /*index*/) {}
   // Only a tab has its whole stored log at hand.
-  virtual Result<std::string> signed_minutes() const {
+  virtual Result<std::vector<SignedMinutes>> signed_minutes(WhichMeetings /*which*/) const {
     return Failure{"leave first, and then run lanternhall export on this program's state folder"};
   }
 };

@@ -187,7 +187,7 @@ void Room::on_ended(const CallEvent& last) {
     view_["files"][what] = files(what);
   // Signing replays the whole log, which is worth the wait only after a vote.
   if (!has_seen_vote_) return;
-  if (const Result<json> minutes = signed_minutes()) view_["files"]["signed_minutes"] = *minutes;
+  if (const Result<json> minutes = signed_minutes({})) view_["files"]["signed_minutes"] = *minutes;
 }
 
 // Only this member's own entry says whether it is muted. It has none once it has left, or while it
@@ -403,8 +403,8 @@ std::string Room::receive(std::string_view message) {
   json answer{{"answer", number}, {"error", error}};
   if (asked_ != 0) answer["request"] = asked_;
   const Save* save = request && error.empty() ? std::get_if<Save>(&*request) : nullptr;
-  if (save != nullptr && save->what == "signed_minutes") {
-    const Result<json> minutes = signed_minutes();
+  if (save != nullptr && save->is_signed()) {
+    const Result<json> minutes = signed_minutes({save->meeting, save->what != "signed_minutes"});
     answer[minutes ? "files" : "error"] = minutes ? *minutes : json(minutes.why());
   } else if (save != nullptr) {
     answer["files"] = files(save->what);
@@ -412,11 +412,19 @@ std::string Room::receive(std::string_view message) {
   return to_text(answer);
 }
 
-Result<json> Room::signed_minutes() const {
-  const Result<std::string> text = participant_.signed_minutes();
-  if (!text) return Failure{text.why()};
-  const std::string name = "minutes-" + clock_.for_file_name(clock_.unix_ms(now_)) + ".jsonl";
-  return json::array({{{"name", name}, {"text", *text}}});
+// Among several meetings, one that cannot be signed gets a note in its place, so that the others
+// can still be saved.
+Result<json> Room::signed_minutes(WhichMeetings which) const {
+  const Result<std::vector<SignedMinutes>> meetings = participant_.signed_minutes(which);
+  if (!meetings) return Failure{meetings.why()};
+  json files = json::array();
+  for (const auto& [began_ms, file] : *meetings) {
+    if (!file && meetings->size() == 1) return Failure{file.why()};
+    const std::string name = "minutes-" + clock_.for_file_name(began_ms);
+    files.push_back({{"name", name + (file ? ".jsonl" : "-not-signed.txt")},
+                     {"text", file ? *file : file.why()}});
+  }
+  return files;
 }
 
 json Room::files(std::string_view what) const {
@@ -513,7 +521,7 @@ std::string Room::perform(const SetClock& clock) {
 std::string Room::perform(const Save& save) {
   note_who_is_present();
   const bool exists = save.what == "minutes" || save.what == "earlier_minutes" ||
-                      save.what == "signed_minutes" || save.what == "quality";
+                      save.is_signed() || save.what == "quality";
   return exists ? "" : "there is no such file";
 }
 

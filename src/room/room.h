@@ -73,7 +73,7 @@ class Room {
   void switch_off();
   void take_minutes(const CallEvent& event);
   void note_who_is_present();
-  Result<nlohmann::json> signed_minutes() const;
+  Result<nlohmann::json> signed_minutes(WhichMeetings which) const;
   nlohmann::json files(std::string_view what) const;
   // True if that is a change.
   bool show(const char* key, nlohmann::json value);

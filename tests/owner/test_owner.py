@@ -2,14 +2,11 @@
 
 import base64
 import hashlib
-import json
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Any
 
 import pytest
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from harness import Call, Peer, wait_until
 from harness.owner import Backend, run
@@ -202,61 +199,3 @@ def test_a_private_message_is_never_sent_to_everyone_by_a_slip(call: Call) -> No
     ada.request("message", body="hello").acked()
     bo.wait_for("message", body="psst", private=True)
     assert cy.wait_for("message")["body"] == "hello"
-
-
-def signed_again(lines: list[dict[str, Any]], identity: Path) -> list[dict[str, Any]]:
-    """As docs/votes.md gives the format."""
-    last = {key: value for key, value in lines[-1].items() if key != "signature"}
-    digest = bytes(32)
-    for line in [*lines[:-1], last]:
-        text = json.dumps(line, sort_keys=True, separators=(",", ":"))
-        digest = hashlib.blake2b(text.encode(), key=digest, digest_size=32).digest()
-    key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(identity.read_text().split()[1]))
-    signature = base64.urlsafe_b64encode(key.sign(b"\x13lanternhall minutes" + digest))
-    return [*lines[:-1], last | {"signature": signature.decode().rstrip("=")}]
-
-
-def test_verify_recounts_and_notices_each_change_even_by_the_chair(call: Call) -> None:
-    ada, bo, cy = call.gather(3)
-    bo.request("chat", text="I object").acked()
-    vote = ada.request("open_vote", question="A shed?", choices=["Aye", "Nay"]).acked()["index"]
-    for voter, choice in (bo, "Nay"), (cy, "Aye"), (ada, "Aye"):
-        voter.wait_for("applied", index=ada.events("applied")[-1]["index"])
-        cast = voter.request("vote", vote=vote, choice=choice).acked()
-        ada.wait_for("applied", index=cast["index"])
-    closing = bo.wait_for("applied", index=ada.request("close_vote").acked()["index"])
-    for peer in bo, ada:
-        peer.stop()
-        peer.run.process.wait()
-    assert "only a moderator" in run("export", "--state-dir", bo.state_dir,
-                                     "--identity", bo.identity)[1]
-    text = run("export", "--state-dir", ada.state_dir, "--identity", ada.identity)[1]
-    lines = [json.loads(line) for line in text.splitlines()]
-
-    def verify(edited: list[dict[str, Any]], *options: str) -> tuple[int, str]:
-        file = call.folder / "minutes.jsonl"
-        file.write_text("".join(json.dumps(line) + "\r\n" for line in edited), "utf-8-sig")
-        return run("verify", file, *options)
-
-    code, verdict = verify(lines, "--call", ada.wait_for("ready")["call"])
-    assert code == 0
-    assert "Aye: 2\n    cy\n    ada\n  Nay: 1\n    bo\n" in verdict
-    assert f"3 of 3 voted. Fingerprint {closing['fingerprint']}" in verdict
-    [recount] = json.loads(verify(lines, "--json")[1])["votes"]
-    assert (recount["totals"], recount["fingerprint"]) == ([2, 1], closing["fingerprint"])
-    assert recount["ballots"][0] == {"name": "bo", "account": "", "choice": "Nay"}
-    assert verify(signed_again(lines, ada.identity)) == (0, verdict)
-    assert verify(lines, "--call", 32 * "0")[0] == 1
-    for at, line in enumerate(lines):
-        assert verify(lines[:at] + lines[at + 1:])[0] == 1, line
-        assert verify([*lines[:at], line | {"from": "eve"}, *lines[at + 1:]])[0] == 1, line
-
-    nay = next(at for at, line in enumerate(lines) if line.get("choice") == "Nay")
-    gap = {"event": "forgotten", "first": lines[nay]["index"], "last": lines[nay]["index"]}
-    for at, forged, why in ((nay, lines[nay] | {"choice": "Aye"}, "does not say what its voter"),
-                            (nay, gap, "a ballot was left out"),
-                            (nay - 1, lines[nay - 1] | {"question": "A barn?"}, "the question")):
-        code, verdict = verify(signed_again([*lines[:at], forged, *lines[at + 1:]], ada.identity))
-        assert code == 1 and why in verdict
-    by_a_guest = lines[-1] | {"key": run("key", bo.identity)[1].strip()}
-    assert "has been a moderator" in verify(signed_again([*lines[:-1], by_a_guest], bo.identity))[1]

@@ -348,9 +348,12 @@ export class Call {
     return this.#request({ do: "vote", vote, choice });
   }
 
-  /** For a moderator: this meeting's events so far, as the text of a file that `lanternhall verify` checks. */
-  async signedMinutes() {
-    const { files = [] } = await this.send({ do: "save", what: "signed_minutes" });
+  /**
+   * For a moderator: a meeting's events so far, as the text of a file that `lanternhall verify` checks.
+   * @param {{ meeting?: number }} [which] the index of any of its events. Without it, the latest meeting is signed.
+   */
+  async signedMinutes({ meeting } = {}) {
+    const { files = [] } = await this.send({ do: "save", what: "signed_minutes", meeting });
     return files[0].text;
   }
 

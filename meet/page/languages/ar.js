@@ -62,6 +62,7 @@ export default {
   "Join again": "الانضمام مجددًا",
   "Save those of the meeting before": "حفظ محضر الاجتماع السابق",
   "Save signed minutes": "حفظ المحضر الموقّع",
+  "Save signed minutes of earlier meetings": "حفظ المحاضر الموقّعة للاجتماعات السابقة",
   "Save a connection report": "حفظ تقرير الاتصال",
   "Your controls": "أدوات التحكم",
   "Screen (Alt+S)": "الشاشة (Alt+S)",

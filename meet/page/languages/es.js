@@ -62,6 +62,7 @@ export default {
   "Join again": "Volver a entrar",
   "Save those of the meeting before": "Guardar la de la reunión anterior",
   "Save signed minutes": "Guardar el acta firmada",
+  "Save signed minutes of earlier meetings": "Guardar las actas firmadas de reuniones anteriores",
   "Save a connection report": "Guardar un informe de conexión",
   "Your controls": "Tus controles",
   "Screen (Alt+S)": "Pantalla (Alt+S)",

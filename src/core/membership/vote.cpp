@@ -56,6 +56,11 @@ std::string Count::fingerprint() const {
   return to_hex(ByteView(chain_.back()).first(kFingerprintBytes));
 }
 
+std::string Count::fingerprint(uint32_t electorate) const {
+  const Secret hash = real_suite().hash(chain_.back(), encoded(electorate));
+  return to_hex(ByteView(hash).first(kFingerprintBytes));
+}
+
 std::optional<Bytes> Count::signed_part(Ballot ballot) const {
   if (ballot.vote != vote_ || ballot.choice >= totals_.size() || ballot.after > ballots())
     return std::nullopt;
@@ -97,6 +102,7 @@ Bytes Vote::encode() const {
   Writer out(bytes);
   count.write(out);
   Encoder{out}(opened_at, is_open, yet_to_vote);
+  Encoder{out}.trailing_extensions(extension<1>(fingerprints_electorate));
   bytes.resize(out.size());
   return bytes;
 }
@@ -106,6 +112,7 @@ std::optional<Vote> Vote::decode(ByteView bytes) {
   Vote vote;
   vote.count.read(in);
   Decoder{in}(vote.opened_at, vote.is_open, vote.yet_to_vote);
+  Decoder{in}.trailing_extensions(extension<1>(vote.fingerprints_electorate));
   return in.ok() && in.remaining() == 0 ? std::optional(std::move(vote)) : std::nullopt;
 }
 

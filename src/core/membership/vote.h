@@ -51,6 +51,8 @@ class Count {
   uint32_t ballots() const { return static_cast<uint32_t>(chain_.size() - 1); }
   // A short text for people to compare. It depends on the motion and on every ballot, in order.
   std::string fingerprint() const;
+  // The same for a result, which also depends on the number of those who could vote.
+  std::string fingerprint(uint32_t electorate) const;
 
   // The bytes that the ballot's signature must cover. Returns nothing if it cannot belong to this
   // vote.
@@ -79,6 +81,9 @@ struct Vote {
   // Only members who were present when the vote opened may vote. Later ones could be the same
   // people under new names.
   std::set<Voter> yet_to_vote;
+  // It was closed under Rules::kFourth or later. Members of 0.6.0 show a fingerprint of the ballots
+  // alone, and everyone in a meeting must be shown the same.
+  bool fingerprints_electorate = false;
 
   static Voter voter(MemberId member, std::string_view account);
   Bytes encode() const;

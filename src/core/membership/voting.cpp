@@ -50,6 +50,7 @@ Applied Ledger::apply_voting(const Entry& request, const Device& author) {
   Applied event = next_event(closes ? EventKind::kVoteClosed : EventKind::kBallot, author);
   if (closes) {
     vote_->is_open = false;
+    vote_->fingerprints_electorate = rules_ >= Rules::kFourth;
     event.result = vote_state();
     return event;
   }
@@ -72,6 +73,7 @@ std::optional<VoteState> Ledger::vote_state() const {
                   .electorate = static_cast<uint32_t>(count.ballots() + vote_->yet_to_vote.size()),
                   .is_open = vote_->is_open,
                   .fingerprint = count.fingerprint()};
+  if (vote_->fingerprints_electorate) state.fingerprint = count.fingerprint(state.electorate);
   for (const Member& member : roster_.members()) {
     if (may_vote(member)) state.yet_to_vote.push_back(member.name);
   }
