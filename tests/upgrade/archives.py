@@ -14,6 +14,7 @@ def unpack(release: str, story: str, call: Call) -> dict[str, Any]:
     for path in (call.folder / "released" / story).iterdir():
         path.rename(call.folder / path.name)
     notes: dict[str, Any] = json.loads((call.folder / "call.json").read_text())
+    notes["events"] = without_ids(notes["events"])
     call.invite = notes["first_invite"]
     return notes
 
@@ -25,6 +26,10 @@ def resume(call: Call, notes: dict[str, Any]) -> list[Peer]:
 
 
 def applied(peer: Peer) -> list[Event]:
-    """As the earlier releases printed them, which was without members' ids."""
+    return without_ids(peer.events("applied"))
+
+
+def without_ids(events: list[Event]) -> list[Event]:
+    """As the releases before 0.6.0 printed them, which was without members' ids."""
     return [{key: event[key] for key in event if key not in ("at", "id", "target_id")}
-            for event in peer.events("applied")]
+            for event in events]

@@ -29,14 +29,15 @@ RESTORE = """(async (text) => {
 
 
 @pytest.mark.cores(3)
+@pytest.mark.parametrize("release", ["6a65ae84", "87c52bc2"])
 def test_a_chair_keeps_her_minutes_her_rights_and_every_index(
-    network: ImpairedNetwork, tmp_path: Path
+    network: ImpairedNetwork, tmp_path: Path, release: str
 ) -> None:
     with TabCall(tmp_path, with_lan(network)) as call:
         server = call.server
         server.kill()
         shutil.rmtree(tmp_path / "rendezvous.state")
-        with tarfile.open(Path(__file__).with_name("6a65ae84-page.tar.xz")) as archive:
+        with tarfile.open(Path(__file__).with_name(f"{release}-page.tar.xz")) as archive:
             archive.extractall(tmp_path)
         notes = json.loads((tmp_path / "call.json").read_text())
         moved = network.spawn([server.program, "rendezvous", "--listen", "127.0.0.1:7100",

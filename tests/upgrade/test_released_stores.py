@@ -20,7 +20,7 @@ UNDER_SERVERS = ["orders", "long_chat", "deleted_chat", "reopened", "chat_after_
                  "second_meeting", "orders_on_three", "deleted_chat_on_three"]
 UNDER_MEMBERS = ["orders_under_members", "chat_after_the_end_under_members"]
 REOPENINGS = "a5fcafb5-reopenings"
-RELEASES = ["a5fcafb5", "6a65ae84"]  # 0.5.0 and 0.5.1
+RELEASES = ["a5fcafb5", "6a65ae84", "87c52bc2"]  # 0.5.0, 0.5.1 and 0.6.0
 
 
 def upgrade(story: str, call: Call, archive: str = "a5fcafb5") -> dict[str, Any]:
@@ -30,7 +30,7 @@ def upgrade(story: str, call: Call, archive: str = "a5fcafb5") -> dict[str, Any]
     for folder in call.folder.glob("*.state"):
         shutil.rmtree(folder)
     notes = unpack(archive, story, call)
-    for server in servers if archive == RELEASES[-1] else []:
+    for server in servers if archive in RELEASES[1:] else []:
         # Since 0.5.1 a store can tell that it has been copied, as it is here by the archive.
         options, server.options = server.options, (*server.options, "--moved")
         server.launch()

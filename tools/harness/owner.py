@@ -4,6 +4,7 @@ import json
 import subprocess
 import time
 from pathlib import Path
+from typing import Self
 
 import jwt
 
@@ -32,6 +33,13 @@ class Backend:
                          network=network)
         assert code == 0, text
         self.call: dict[str, str] = json.loads(text)
+
+    @classmethod
+    def of(cls, network: Network, key: Path, call: dict[str, str]) -> Self:
+        """The backend of a call that exists already."""
+        backend = cls.__new__(cls)
+        backend._network, backend.key, backend.call = network, key, call
+        return backend
 
     def grant(self, device: str, account: str, name: str, **claims: object) -> str:
         usual = {"aud": self.call["call"], "device": device, "sub": account, "name": name,

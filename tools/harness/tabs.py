@@ -259,7 +259,7 @@ class Tab(Peer, Viewer):
         return str(self.evaluate("location.href"))
 
     def request(self, do: str, **fields: object) -> Request:
-        """A chat line, a handoff, or an order that the list of people has a button for."""
+        """A line, a handoff, a ballot, or an order that has a button in the list of people."""
         self._requests_in_run += 1
         identifier = f"{len(self.runs)}-{self._requests_in_run}"
         request = Request({"do": do, "request": identifier, **fields}, now())
@@ -267,8 +267,8 @@ class Tab(Peer, Viewer):
         if do == "chat":
             self.press("#text", str(fields["text"]))
             return request
-        if do in ("transfer_host", "move"):
-            body = json.dumps({"do": do, "target": fields["to"]})
+        if do in ("transfer_host", "move", "vote"):
+            body = json.dumps({"do": do, "target": fields.get("to"), **fields})
             self.evaluate(f'import("./bundle/page.js").then(({{ act }}) => act({body}))')
             return request
         name = json.dumps(fields["target"])
