@@ -79,7 +79,8 @@ TEST_P(AnOrderThatClosesTheChat, DoesNotWaitForEverForItsAuthorsOwnLaterLine) {
   const Ticket line = call.chat("ada", "one more thing");
   call.run_for(5s);
   call.set_rendezvous_up(true);
-  expect_acked({line, order});
+  expect_acked({order});
+  EXPECT_EQ(call.await(line), GetParam() == kEnd ? Answer::kRefused : Answer::kAcked);
 }
 
 INSTANTIATE_TEST_SUITE_P(Kinds, AnOrderThatClosesTheChat, testing::Values(kEnd, kWhoMayChat));

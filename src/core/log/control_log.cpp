@@ -218,7 +218,7 @@ void ControlLog::poll_roles() {
     keeper_election_.shun(outbox_.waiting_orders().shunned());
   }
   if (role_.leader()) outbox_.store_carried_orders(alarm_);
-  exit_.farewells().poll(role_.leader());
+  exit_.farewells().poll(outbox_.holds_up_goodbyes() ? nullptr : role_.leader());
   if (role_.leader()) knocks_.knock_at_own_door();
   if (role_.leader()) leadership_.poll_leader();
 }

@@ -149,7 +149,8 @@ AppendReply Follower::progress() {
           .rest = replica_.attendance.unreleased_rest(),
           .owes_transfer = transfers_.is_owed_as_root(),
           .is_tab = replica_.context.config.is_tab,
-          .release = this_release()};
+          .release = this_release(),
+          .ballot_waits = replica_.attendance.ballot_waits()};
 }
 
 }  // namespace lanternhall::control

@@ -144,7 +144,8 @@ void Leadership::poll_elections() {
 }
 
 void Leadership::lead(Mandate mandate) {
-  mandate.boundary = boundary_.decide(mandate.is_meeting);
+  mandate.boundary =
+      boundary_.decide(mandate.is_meeting, outbox_.unsaved_orders().holds_any_that_lasts());
   if (guests_.table().reception == Reception::kWaiting)
     guests_.on_welcomed();  // the door has been opened
   reporter_.report_history();

@@ -7,6 +7,7 @@
 #include "core/log/delivery/unsaved_orders.h"
 #include "core/log/delivery/waiting_orders.h"
 #include "core/log/follower.h"
+#include "core/log/last_call.h"
 #include "core/log/role.h"
 
 namespace lanternhall::control {
@@ -15,11 +16,19 @@ namespace lanternhall::control {
 // others that it holds while the call has no host. It offers them to the host in an order that
 // keeps these rules:
 //
-// - No request passes its author's earlier order, unless that order itself waits for lines.
-// - No order passes one of another moderator that its author knew to be waiting, with the same
-//   exception.
-// - An `end` or a limit on chat waits for the lines that members have been shown.
-// - No line is stored ahead of a kick that waits, where the kicked person could read it.
+// - A run's requests are stored in the order in which it made them, except that an order passes
+//   chat and posts. See Precedence.
+// - No order passes one of another moderator that its author knew to be waiting.
+// - An `end` or a limit on chat waits for the lines that members have been shown. Those may wait
+// for
+//   a later kick, so other orders pass these two.
+// - No line is stored ahead of a kick that was waiting when the line was written, where the kicked
+//   person could read it.
+// - The closing of a vote waits for the ballots that have been cast.
+// - No goodbye is stored ahead of an order that the host holds, which would lapse with the meeting.
+//
+// Whatever waits for something that was asked later, as a line may for a kick, is passed by it. So
+// the waits form no cycle.
 class Outbox {
  public:
   Outbox(Replica& replica, const Role& role, const Follower& follower)
@@ -38,9 +47,10 @@ class Outbox {
   // `is_current`: the ledger shows the call as it is now.
   void poll(bool is_current, Alarm& alarm);
 
-  // Only the host calls these two.
+  // Only the leader calls these two.
   void store_carried_orders(Alarm& alarm);
-  bool must_wait(const RunId& run, const Submit& submit) const;
+  bool must_wait(const RunId& run, const Submit& submit);
+  bool holds_up_goodbyes() const;
 
   Answers& answers() { return answers_; }
   RequestQueue& requests() { return requests_; }
@@ -55,7 +65,10 @@ class Outbox {
  private:
   bool has_room_for_chat() const;
   void spread_unsaved(bool is_current, Alarm& alarm);
-  bool lines_wait() const;
+  bool lines_wait_for(EntryKind order) const;
+  uint64_t waits_for_kicks_from() const;
+  bool is_left_to_author(const Entry& order) const;
+  bool awaits_ballots(const Entry& order);
   void offer(const Submit& submit, const OfferTimer& timer);
 
   Replica& replica_;
@@ -63,11 +76,12 @@ class Outbox {
   const Follower& follower_;
   Answers answers_{replica_};
   RequestQueue requests_{replica_, answers_};
-  UnsavedOrders unsaved_orders_{replica_};
-  OrderQueue orders_{replica_, answers_, unsaved_orders_};
+  UnsavedOrders unsaved_orders_{replica_, answers_};
+  OrderQueue orders_{replica_, answers_, requests_, unsaved_orders_};
   WaitingOrders waiting_orders_{replica_, unsaved_orders_};
   UnsavedLines unsaved_lines_{replica_, waiting_orders_};
   RightOfWay right_of_way_{replica_};
+  LastCall last_call_{replica_};
 };
 
 }  // namespace lanternhall::control

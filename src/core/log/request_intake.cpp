@@ -41,11 +41,6 @@ bool RequestIntake::submit(Request request) {
   const uint64_t serial = outbox_.answers().open(request);
   if (outbox_.answers().answer_if_retry(request.id)) return false;
   if (const Reason why = objection_to(request); !why.empty()) return refuse(why);
-  if (request.kind == RequestKind::kVote) {
-    const Result<std::string> ballot = ballot_for(request, replica_);
-    if (!ballot) return refuse(plainly(ballot.why()));
-    request.text = *ballot;
-  }
   request.kind == RequestKind::kReopen ? reopen_requests_.submit(request)
                                        : outbox_.submit(request, serial);
   return true;

@@ -35,11 +35,13 @@ const Member* CallView::moderator(MemberId member) const {
 }
 
 bool CallView::may_share(MemberId member) const {
-  return !shows_roster || ledger->may_share(member);
+  return !shows_roster ||
+         (ledger->may_share(member) && std::ranges::count(barred_screens_ahead, member) == 0);
 }
 
 bool CallView::is_in_audience(MemberId member) const {
-  return shows_roster && !ledger->may_speak(member);
+  return shows_roster &&
+         (!ledger->may_speak(member) || std::ranges::count(audience_ahead, member) > 0);
 }
 
 bool CallView::awaits_join(const control::RunId& run) const {

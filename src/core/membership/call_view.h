@@ -67,6 +67,9 @@ struct CallView {
   // Members who are muted or kicked by an order that this peer holds or has heard of, but has not
   // applied. Such an order may already have been acknowledged.
   std::vector<MemberId> silenced_ahead;
+  // Members whom a limit that this peer holds, but has not applied, bars from speaking or sharing.
+  std::vector<MemberId> audience_ahead;
+  std::vector<MemberId> barred_screens_ahead;
 
   bool is_present() const { return run_number != 0; }
   Intent intent(Time now) const { return now < dismissed_until ? Intent::kGoing : own_intent; }

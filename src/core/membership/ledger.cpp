@@ -766,6 +766,7 @@ StoredSnapshot Ledger::snapshot(Term term) const {
             proceedings_.floor.size() * sizeof(MemberId)) /
                kRoomForEach +
            1;
+  items += recent_orders_.encode().size() / kRoomForEach + 1;
   StoredSnapshot snapshot{
       applied_,
       Bytes(items * kRoomForEach + retired_secrets_.size() * sizeof(Secret) + sizeof(Lineage))};
@@ -829,7 +830,8 @@ void Ledger::write_additions(Writer& out) const {
   }
   const Bytes grants = encode_grants();
   const Bytes vote = vote_ ? vote_->encode() : Bytes{};
-  const std::array<ByteView, 4> blobs{orders, keys, grants, vote};
+  const Bytes recent = recent_orders_.encode();
+  const std::array<ByteView, 5> blobs{orders, keys, grants, vote, recent};
   const std::string_view title = title_;
   Encoder{out}.extensions(
       extension<1>(deed_), extension<2>(owner_), extension<15>(owe_goodbye_),
@@ -837,7 +839,8 @@ void Ledger::write_additions(Writer& out) const {
       extension<55>(relays), extension<90>(call_), extension<91>(blobs[2]),
       extension<92>(demands_grants_), extension<93>(proceedings_.speech_limited_by),
       extension<94>(proceedings_.only_moderators_record), extension<95>(proceedings_.floor),
-      extension<96>(title), extension<97>(blobs[3]), extension<98>(orders_await_people_));
+      extension<96>(title), extension<97>(blobs[3]), extension<98>(orders_await_people_),
+      extension<110>(blobs[4]));
 }
 
 void Ledger::read_additions(Reader& in) {
@@ -901,6 +904,7 @@ void Ledger::read_additions(Reader& in) {
   std::set<MemberId> relays;
   ByteView grants;
   ByteView vote;
+  ByteView recent;
   std::string_view title;
   Decoder{in}.extensions(
       extension<1>(deed_), extension<2>(owner_), extension<15>(owe_goodbye_),
@@ -908,7 +912,9 @@ void Ledger::read_additions(Reader& in) {
       extension<55>(relays), extension<90>(call_), extension<91>(grants),
       extension<92>(demands_grants_), extension<93>(proceedings_.speech_limited_by),
       extension<94>(proceedings_.only_moderators_record), extension<95>(proceedings_.floor),
-      extension<96>(title), extension<97>(vote), extension<98>(orders_await_people_));
+      extension<96>(title), extension<97>(vote), extension<98>(orders_await_people_),
+      extension<110>(recent));
+  if (!recent_orders_.decode(recent)) in.fail();
   for (auto& [id, device] : devices_) {
     device.member.relay_only = relays.contains(id);
     if (device.member.relay_only) publish(device);

@@ -10,6 +10,7 @@
 #include "core/membership/judged_orders.h"
 #include "core/membership/lobby.h"
 #include "core/membership/proceedings.h"
+#include "core/membership/recent_orders.h"
 #include "core/membership/roster.h"
 #include "core/membership/vote.h"
 #include "core/membership/warrants.h"
@@ -265,6 +266,8 @@ class Ledger {
   bool awaits(const Entry& order) const { return !has_judged(order) && !is_too_late_for(order); }
   bool has_judged(const Entry& order) const { return judged_orders_.contains(order); }
   bool is_too_late_for(const Entry& order) const;
+  // The order has waited, and would undo a newer one, so it is not to be stored. See RecentOrders.
+  bool is_superseded(const Entry& order) const;
   // The member that the order applies to, or null.
   const Device* target_of(const Entry& order) const;
   // Among the members who have ever had a name that `matches`, the one who last joined under it.
@@ -407,6 +410,7 @@ class Ledger {
   std::map<MemberId, TransferTicket> crowns_;
   Warrants warrants_;  // not in older snapshots, so no verdict rests on them
   JudgedOrders judged_orders_;
+  RecentOrders recent_orders_;
   std::optional<Deed> deed_;
   MemberId owner_ = kNobody;
   std::optional<CallId> call_;

@@ -53,6 +53,7 @@ void Ledger::end_orders() {
   proceedings_.speech_limited_by = kNobody;
   proceedings_.floor.clear();
   judged_orders_.cut_off(applied_);
+  recent_orders_.clear();
   owe_goodbye_.clear();
   outdated_mutes_ = bound_;
   for (const auto& [id, device] : devices_) {

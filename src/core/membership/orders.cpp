@@ -60,6 +60,21 @@ bool Ledger::is_too_late_for(const Entry& order) const {
   return author->last_request > 0 || has_ordered(kMute) || has_ordered(kWhoMayChat);
 }
 
+bool Ledger::is_superseded(const Entry& order) const {
+  if (!order.is_carried) return false;
+  // A kick shuts the door, and nothing but its opening undoes that.
+  const bool undoes_nothing = order.kind == EntryKind::kDoor &&
+                              (DoorState{order.setting} != DoorState::kOpen || !invite_code_);
+  if (!undoes_nothing && recent_orders_.yields_to_another(order)) return true;
+  // A member of release 0.6.0 would go on obeying a mute or a kick that no host stores.
+  const Meanwhile effect = traits_of(order.kind).meanwhile;
+  if (rules_ < Rules::kFourth && (effect == Meanwhile::kSilences || effect == Meanwhile::kShuns))
+    return false;
+  const Device* author = device(order.author.member);
+  return author && author->boot != order.author.boot && author->incarnation > order.seen &&
+         recent_orders_.yields_to_its_author(order);
+}
+
 Outcome Ledger::apply_order(const Entry& order) {
   const Device* author = author_of(order);
   if (!author || !in_session() || !awaits(order)) return {Verdict::kOutOfTurn};
@@ -70,6 +85,7 @@ Outcome Ledger::apply_order(const Entry& order) {
     return {Verdict::kBadSignature};
   }
   judged_orders_.note(order, verdict == Verdict::kAccepted, applied_);
+  recent_orders_.note(order, verdict == Verdict::kAccepted, applied_);
   last_answer_ = applied_;
   if (verdict != Verdict::kAccepted) return {verdict};
   // The waiting orders of a moderator who is kicked or demoted must not count again after a new

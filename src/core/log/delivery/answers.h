@@ -15,6 +15,7 @@ class Answers {
 
   // Must be called first for every request. Returns its serial number among this run's requests.
   uint64_t open(const Request& request);
+  uint64_t last_serial() const { return opened_; }
   // If an earlier run's request with the same token has taken effect, acknowledges this one and
   // returns true.
   bool answer_if_retry(RequestId id);

@@ -4,7 +4,6 @@
 
 #include "core/crypto/cipher_suite.h"
 #include "core/log/replica/access_list.h"
-#include "core/membership/targets.h"
 
 namespace lanternhall::control {
 namespace {
@@ -12,29 +11,27 @@ namespace {
 // An order that is not in the log after this long is handed to the members directly. That is rare.
 constexpr Duration kSpreadAfter = 500ms;
 
+bool waits_for_lines(EntryKind kind) { return lane_of(kind) == OrderLane::kAfterChat; }
+
 }  // namespace
 
 void OrderQueue::submit(const Request& request, uint64_t serial) {
-  const Ledger& ledger = replica_.ledger();
-  Unsigned& given = unsigned_.emplace_back(Unsigned{request, serial});
-  if (replica_.attendance.is_current()) {
-    given.seen = ledger.applied();
-    given.seen_index = ledger.last_index();
-  }
-  if (request.meant != kNobody) {
-    given.meant.push_back(request.meant);
-  } else if (has_target(draft(request).kind) && request.account.empty() &&
-             replica_.attendance.is_current()) {
-    given.meant = targets_of(request, ledger);
-  }
+  unsigned_.push_back({request, serial, Sighting(request, replica_)});
   sign_more();
 }
 
 void OrderQueue::sign_more() {
   while (!unsigned_.empty() && !enquiry_covers_ && signed_.size() < kMostSignedOrders &&
-         !answers_.is_held() && replica_.attendance.is_current() && sign(unsigned_.front())) {
+         !answers_.is_held() && replica_.attendance.is_current() && !closing_awaits_opening() &&
+         sign(unsigned_.front())) {
     unsigned_.pop_front();
   }
+}
+
+// A closing names its vote by the position that it has seen.
+bool OrderQueue::closing_awaits_opening() const {
+  return !unsigned_.empty() && unsigned_.front().request.kind == RequestKind::kCloseVote &&
+         std::ranges::count(signed_, EntryKind::kOpenVote, &Signed::kind) > 0;
 }
 
 bool OrderQueue::sign(Unsigned& given) {
@@ -42,14 +39,13 @@ bool OrderQueue::sign(Unsigned& given) {
   const PeerConfig& config = replica_.context.config;
   const Request& request = given.request;
   if (answers_.answer_if_retry(request.id)) return true;
-  if (given.seen == 0) {
-    given.seen = ledger.applied();
-    given.seen_index = ledger.last_index();
-  }
   Entry order = draft(request);
   order.author = replica_.run();
-  order.seen = given.seen;
-  if (order.kind == EntryKind::kDeleteChat) order.seen_index = given.seen_index;
+  if (!given.sighting.write_into(order, ledger)) {
+    answers_.refuse(request.id, plainly("the meeting went on before you had caught up with it, so "
+                                        "give that order again if you still mean it"));
+    return true;
+  }
   if (order.kind == EntryKind::kReplaceInvite) {
     order.secret = config.suite->derive(config.entropy, "invite " + std::to_string(last_number_));
     if (!ledger.secret()) order.first_secret = config.call_secret;
@@ -59,39 +55,48 @@ bool OrderQueue::sign(Unsigned& given) {
       order.kind == EntryKind::kUnban && member && unsaved_.holds_kick_of(member->id))
     given.knowledge = Knowledge::kOfNeighbour;
   const std::optional<Verdict> verdict =
-      ledger.is_too_late_for(order) ? Verdict::kMeetingOver
-                                    : aim(order, request, given.meant, given.knowledge, ledger);
+      ledger.is_too_late_for(order)
+          ? Verdict::kMeetingOver
+          : aim(order, request, given.sighting.meant, given.knowledge, ledger);
   if (!verdict) {
     enquiry_covers_ = unsigned_.back().serial;
-    enqueue(std::nullopt, given.serial, order);
+    enqueue(std::nullopt, given.serial, order).is_enquiry = true;
   } else if (verdict == Verdict::kAccepted) {
-    enqueue(request.id, given.serial, order);
+    enqueue(request, given.serial, order);
   } else {
     answers_.refuse(request.id, explain(*verdict));
   }
   return verdict.has_value();
 }
 
-void OrderQueue::enqueue(std::optional<RequestId> id, uint64_t serial, Entry order) {
+OrderQueue::Signed& OrderQueue::enqueue(std::optional<Request> request, uint64_t serial,
+                                        Entry order) {
   order.number = ++last_number_;
   order.follows_order = unsaved_.last_on_subject_of(order);
+  order.last_known_order = unsaved_.last_in_lane_of(order);
+  order.follows_requests = requests_.oldest_but_text() < serial;
   endorse_order(order, replica_.context.config);
   order.signature = replica_.transport.sign(signed_part(order));
   if (signed_.empty()) timer_.restart();
-  signed_.push_back({id, serial, order.kind, encode(order)});
+  return signed_.emplace_back(Signed{std::move(request), serial, order.kind, encode(order)});
 }
 
-// A device that a mute has switched off while it waited stays off. Other orders end by themselves.
+// A device that an order has switched off while it waited stays off. Other effects end by
+// themselves. An order that was never spread has been obeyed if a host had it in its log.
 void OrderQueue::refuse(const Signed& order, const Reason& why, bool may_have_applied) {
-  if (!order.id) return end_enquiry(Verdict::kMeetingOver);
+  if (order.is_enquiry) end_enquiry(Verdict::kMeetingOver);
+  if (!order.request) return;
   const Meanwhile effect = traits_of(order.kind).meanwhile;
-  const bool switches_off = effect == Meanwhile::kSilences || effect == Meanwhile::kSwitchesOff;
-  if (switches_off && order.is_spread && !may_have_applied) {
+  const bool lifts = settings_of(order.kind) > 0 && decode_trusted(order.body).setting == 0;
+  const bool switches_off = effect != Meanwhile::kWaits && effect != Meanwhile::kShuns && !lifts;
+  const bool may_be_obeyed =
+      order.is_spread || (effect == Meanwhile::kSilences && order.first_offered_in);
+  if (switches_off && may_be_obeyed && !may_have_applied) {
     const std::string text =
         "it may have switched devices off while it waited, but was not stored: ";
-    return answers_.refuse(*order.id, {Cause::kMayHaveBeenObeyed, text + why.text}, true);
+    return answers_.refuse(order.request->id, {Cause::kMayHaveBeenObeyed, text + why.text}, true);
   }
-  answers_.refuse(*order.id, why, may_have_applied);
+  answers_.refuse(order.request->id, why, may_have_applied);
 }
 
 void OrderQueue::end_enquiry(Verdict verdict) {
@@ -112,7 +117,7 @@ void OrderQueue::end_enquiry(Verdict verdict) {
 void OrderQueue::on_level_with_neighbour() {
   if (!enquiry_covers_ || !is_in_outage(replica_)) return;
   enquiry_covers_.reset();
-  signed_.remove_if([](const Signed& order) { return !order.id; });
+  signed_.remove_if([](const Signed& order) { return order.is_enquiry; });
   for (Unsigned& given : unsigned_)
     given.knowledge = std::max(given.knowledge, Knowledge::kOfNeighbour);
   sign_more();
@@ -128,26 +133,33 @@ void OrderQueue::on_applied(const Entry& entry, const Outcome& outcome) {
     return order.number == entry.number && order.signature == entry.signature;
   });
   if (own != signed_.end()) {
-    const Signed order = std::move(*own);
+    Signed order = std::move(*own);
     signed_.erase(own);
     timer_.restart();
-    if (!order.id) {
-      end_enquiry(outcome.verdict);
-    } else if (outcome.verdict == Verdict::kAccepted || outcome.verdict == Verdict::kNamePassedOn) {
-      // If the name has passed on, the run that a mute was meant for is gone, and nobody who is in
-      // the call can have obeyed it.
-      answers_.give_verdict(*order.id, entry, outcome);
-    } else if (outcome.verdict == Verdict::kNoSuchMember &&
-               replica_.ledger().lobby().expected(entry.name)) {
-      refuse(order,
-             plainly("that visitor has not joined, and can only be admitted or turned away"));
-    } else {
-      refuse(order, explain(outcome.verdict));
-    }
+    // If this is the only log that has had the order, everyone who saw it there foresaw its
+    // verdict.
+    if (order.first_offered_in == replica_.store.term()) order.first_offered_in.reset();
+    take_verdict(order, entry, outcome);
   }
+  for (Unsigned& given : unsigned_) given.sighting.on_applied(entry, outcome, replica_);
   if (has_text(entry.kind)) return;
   give_up_those_not_awaited(false);
   sign_more();
+}
+
+void OrderQueue::take_verdict(const Signed& order, const Entry& entry, const Outcome& outcome) {
+  if (order.is_enquiry) end_enquiry(outcome.verdict);
+  if (!order.request) return;
+  if (outcome.verdict == Verdict::kAccepted || outcome.verdict == Verdict::kNamePassedOn) {
+    // If the name has passed on, the run that a mute was meant for is gone, and nobody who is in
+    // the call can have obeyed it.
+    answers_.give_verdict(order.request->id, entry, outcome);
+  } else if (outcome.verdict == Verdict::kNoSuchMember &&
+             replica_.ledger().lobby().expected(entry.name)) {
+    refuse(order, plainly("that visitor has not joined, and can only be admitted or turned away"));
+  } else {
+    refuse(order, explain(outcome.verdict));
+  }
 }
 
 void OrderQueue::follow_snapshot() {
@@ -160,48 +172,77 @@ void OrderQueue::give_up_those_not_awaited(bool has_skipped) {
   signed_.remove_if([&](const Signed& order) {
     const Entry entry = decode_trusted(order.body);
     if (ledger.awaits(entry)) return false;
-    if (!order.id && !ledger.is_too_late_for(entry)) {
+    if (order.is_enquiry && !ledger.is_too_late_for(entry)) {
       end_enquiry(Verdict::kNoSuchMember);
-    } else if (has_skipped && (order.is_offered || order.is_spread)) {
+    } else if (has_skipped && (order.first_offered_in || order.is_spread)) {
       refuse(order, "its answer is among events that are no longer kept", true);
     } else if (ledger.is_too_late_for(entry)) {
       const Device* own = ledger.device(replica_.id());
       const bool was_demoted = own && own->demoted_ms != 0 && !own->member.moderator;
       refuse(order, explain(was_demoted ? Verdict::kNotModerator : Verdict::kMeetingOver));
+    } else if (ledger.is_superseded(entry)) {
+      refuse(order, explain(Verdict::kOverruled));
     } else {
       refuse(order, plainly("a later order was stored first, so give this one again"));
     }
     return true;
   });
+  use_up_superseded();
+}
+
+// A host that does not know that an order is superseded could still store it. So it is refused only
+// once a later order in its lane has been judged, which is one that falls on nobody if need be.
+void OrderQueue::use_up_superseded() {
+  const auto last = std::find_if(signed_.rbegin(), signed_.rend(), [](const Signed& order) {
+    return lane_of(order.kind) == OrderLane::kPrompt;
+  });
+  const Ledger& ledger = replica_.ledger();
+  if (last == signed_.rend() || !ledger.is_superseded(decode_trusted(last->body))) return;
+  enqueue(std::nullopt, last->serial,
+          {.kind = EntryKind::kUnmute, .author = replica_.run(), .seen = ledger.applied()});
 }
 
 void OrderQueue::refuse_unsigned(const Reason& why) {
   enquiry_covers_.reset();
-  signed_.remove_if([](const Signed& order) { return !order.id; });
+  signed_.remove_if([](const Signed& order) { return order.is_enquiry; });
   for (const Unsigned& given : std::exchange(unsigned_, {})) answers_.refuse(given.request.id, why);
 }
 
 void OrderQueue::close(const Reason& why, bool saw_departure) {
   const bool may_be_carried = replica_.ledger().moderator(replica_.id()) != nullptr;
   for (const Signed& order : std::exchange(signed_, {})) {
-    if (order.id)
+    if (order.request)
       refuse(order, why,
-             (order.is_offered && !saw_departure) || (order.is_spread && may_be_carried));
+             (order.first_offered_in && !saw_departure) || (order.is_spread && may_be_carried));
   }
   refuse_unsigned(why);
 }
 
-uint64_t OrderQueue::oldest(bool counts_those_after_chat) const {
-  const auto counts = [&](EntryKind kind) {
-    return counts_those_after_chat || lane_of(kind) != OrderLane::kAfterChat;
-  };
+uint64_t OrderQueue::oldest(const auto& is_of_kind) const {
   for (const Signed& order : signed_) {
-    if (counts(order.kind)) return order.serial;
+    if (is_of_kind(order.kind)) return order.serial;
   }
   for (const Unsigned& given : unsigned_) {
-    if (counts(draft(given.request).kind)) return given.serial;
+    if (is_of_kind(draft(given.request).kind)) return given.serial;
   }
   return UINT64_MAX;
+}
+
+// An `end` or a limit on chat may have to wait until a later kick is stored. So an order that
+// passes it takes along the requests that it may not pass.
+uint64_t OrderQueue::holds_back_from() const {
+  const uint64_t first = oldest([](EntryKind /*kind*/) { return true; });
+  if (std::ranges::none_of(signed_, &Signed::is_spread)) return first;
+  const uint64_t passing = oldest([](EntryKind kind) { return !waits_for_lines(kind); });
+  return passing != UINT64_MAX && requests_.oldest_but_text() < passing ? passing : first;
+}
+
+uint64_t OrderQueue::hides_lines_from() const {
+  const Member* self = replica_.ledger().roster().find(replica_.id());
+  return oldest([chairs = self && self->chairs()](EntryKind kind) {
+    return chairs ? traits_of(kind).precedence == Precedence::kAfterAllLines
+                  : waits_for_lines(kind);
+  });
 }
 
 bool OrderQueue::has_unspread_kick() const {
@@ -213,6 +254,20 @@ bool OrderQueue::has_unspread_kick() const {
           }));
 }
 
+// No order can be signed behind a closing that waits for its opening. Nobody can have voted yet, so
+// it is the closing that gives way.
+void OrderQueue::make_way_for_mutes() {
+  const auto is_obeyed_at_once = [](const Unsigned& given) {
+    return traits_of(draft(given.request).kind).meanwhile != Meanwhile::kWaits;
+  };
+  while (closing_awaits_opening() && std::ranges::any_of(unsigned_, is_obeyed_at_once)) {
+    answers_.refuse(unsigned_.front().request.id,
+                    plainly("that vote has not opened yet, so close it once it has"));
+    unsigned_.pop_front();
+    sign_more();
+  }
+}
+
 // Once the members hold one unsaved order, later ones are spread at once, since they may undo it.
 void OrderQueue::spread(Alarm& alarm) {
   if (signed_.empty() || !replica_.store.is_kept() || !replica_.ledger().moderator(replica_.id()))
@@ -222,38 +277,47 @@ void OrderQueue::spread(Alarm& alarm) {
       std::ranges::none_of(signed_, &Signed::is_spread)) {
     return alarm.no_later_than(due);
   }
+  make_way_for_mutes();
   for (Signed& order : signed_) {
-    if (!order.id || lane_of(order.kind) == OrderLane::kSecret ||
+    if (order.is_enquiry || lane_of(order.kind) == OrderLane::kSecret ||
         std::exchange(order.is_spread, true))
       continue;
     Entry carried = decode_trusted(order.body);
     carried.is_carried = true;
     order.body = encode(carried);
-    unsaved_.add_own(order.body);
+    unsaved_.add(order.body);
   }
 }
 
 // Each offer begins with the oldest order, so the leader never gets one ahead of its turn.
-ByteView OrderQueue::poll(std::span<uint8_t> buffer, uint64_t chat_saved_before, Alarm& alarm) {
+ByteView OrderQueue::poll(std::span<uint8_t> buffer,
+                          const std::function<bool(EntryKind)>& lines_wait_for, Alarm& alarm) {
   Writer out(buffer);
   bool is_fresh = timer_.has_new_leader();
+  const uint64_t unpassable = signed_.empty() ? UINT64_MAX : requests_.oldest_but_text();
+  bool is_slow_lane_stuck = false;
   for (Signed& order : signed_) {
-    if (lane_of(order.kind) == OrderLane::kAfterChat && order.serial >= chat_saved_before) continue;
-    // The host stores unsaved limits on chat by itself, in the order in which they were given.
-    if (order.kind == EntryKind::kWhoMayChat && unsaved_.holds(decode_trusted(order.body))) {
-      chat_saved_before = 0;
-      continue;
-    }
+    const Entry entry = decode_trusted(order.body);
+    if (replica_.ledger().is_superseded(entry)) continue;
     // This order must be stored after the unsaved ones that its author knew of, or they could undo
-    // it. The host stores both.
-    if (!unsaved_.all().empty() && unsaved_.holds_one_ahead_of(decode_trusted(order.body))) {
-      if (lane_of(order.kind) != OrderLane::kAfterChat) break;
-      chat_saved_before = 0;
-      continue;
+    // it. The host stores those.
+    const bool has_turn = !unsaved_.holds_one_ahead_of(entry);
+    if (waits_for_lines(order.kind)) {
+      // The host stores unsaved limits on chat by itself, in the order in which they were given.
+      const bool is_left_to_host =
+          order.kind == EntryKind::kWhoMayChat && unsaved_.holds(entry) && !entry.follows_requests;
+      is_slow_lane_stuck = is_slow_lane_stuck || !has_turn || is_left_to_host ||
+                           requests_.oldest() < order.serial || lines_wait_for(order.kind);
+      if (is_slow_lane_stuck) continue;
+    } else if (!has_turn || (unpassable < order.serial && !order.is_enquiry)) {
+      break;
     }
+    // The host may hold up an offer with a closing, which must not delay the orders before it.
+    if (traits_of(order.kind).precedence == Precedence::kAfterBallots && out.size() > 0) break;
     if (!timer_.has_receiver() || order.body.size() + kLengthBytes > out.room()) break;
     out.blob(order.body);
-    is_fresh |= !std::exchange(order.is_offered, true);
+    is_fresh |= !order.first_offered_in;
+    order.first_offered_in = order.first_offered_in.value_or(replica_.store.term());
   }
   has_offer_ = out.size() > 0;
   if (!has_offer_) return {};

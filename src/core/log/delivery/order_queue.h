@@ -1,18 +1,22 @@
 #pragma once
 
+#include <functional>
 #include <list>
 
 #include "core/log/delivery/answers.h"
 #include "core/log/delivery/drafting.h"
 #include "core/log/delivery/offer_timer.h"
+#include "core/log/delivery/request_queue.h"
+#include "core/log/delivery/sighting.h"
 #include "core/log/delivery/unsaved_orders.h"
 
 namespace lanternhall::control {
 
 // This run's orders, from the moment that they are given until the log has judged them.
 //
-// An order is aimed at an identity, numbered and signed at once, so it waits for no chat. It is
-// offered to the leader until its verdict is applied. If none comes within half a second, it is
+// An order is aimed at an identity, numbered and signed at once, so it waits for no chat. Once
+// the requests that it may not pass are answered, it is offered to the leader until its verdict is
+// applied. If none comes within half a second, it is
 // also given to UnsavedOrders, from where members obey it and any host stores it.
 //
 // An order for a name that this peer does not know may be for a newcomer whose join it has yet to
@@ -20,8 +24,9 @@ namespace lanternhall::control {
 // up to date. Later orders stay unsigned meanwhile.
 class OrderQueue {
  public:
-  OrderQueue(Replica& replica, Answers& answers, UnsavedOrders& unsaved)
-      : replica_(replica), answers_(answers), unsaved_(unsaved) {}
+  OrderQueue(Replica& replica, Answers& answers, const RequestQueue& requests,
+             UnsavedOrders& unsaved)
+      : replica_(replica), answers_(answers), requests_(requests), unsaved_(unsaved) {}
 
   void submit(const Request& request, uint64_t serial);
   void on_applied(const Entry& entry, const Outcome& outcome);
@@ -36,14 +41,18 @@ class OrderQueue {
   void close(const Reason& why, bool saw_departure);
 
   void spread(Alarm& alarm);
-  // Writes the orders that should be offered to the leader now into `buffer`, and returns them. An
-  // order that waits for chat is left out unless its serial is below `chat_saved_before`.
-  ByteView poll(std::span<uint8_t> buffer, uint64_t chat_saved_before, Alarm& alarm);
+  // Writes the orders that should be offered to the leader now into `buffer`, and returns them.
+  // `lines_wait_for` says whether an `end` or a limit on chat must wait for others' lines.
+  ByteView poll(std::span<uint8_t> buffer, const std::function<bool(EntryKind)>& lines_wait_for,
+                Alarm& alarm);
   OfferTimer& timer() { return timer_; }
 
   size_t size() const { return unsigned_.size() + signed_.size(); }
-  // The serial of the oldest order that has no answer, or UINT64_MAX.
-  uint64_t oldest(bool counts_those_after_chat) const;
+  // This run's other requests must wait from this serial on, or it is UINT64_MAX.
+  uint64_t holds_back_from() const;
+  // Its lines must not be shown from this serial on, because the order that they wait for would in
+  // turn wait for them.
+  uint64_t hides_lines_from() const;
   // A kick has been given that no other member can know of yet.
   bool has_unspread_kick() const;
   Time unanswered_since() const { return has_offer_ ? timer_.unanswered_since() : kNever; }
@@ -52,32 +61,36 @@ class OrderQueue {
   struct Unsigned {
     Request request;
     uint64_t serial = 0;
-    // What this peer knew of the call when the order was given. Unset if it had not caught up.
-    Position seen = 0;
-    uint64_t seen_index = 0;
-    Targets meant;
+    Sighting sighting;
     Knowledge knowledge = Knowledge::kUnsure;
   };
 
   struct Signed {
-    std::optional<RequestId> id;  // none for an enquiry
+    std::optional<Request> request;  // none if nobody waits for its answer
     uint64_t serial = 0;
     EntryKind kind{};
     Bytes body;
-    bool is_offered = false;
+    bool is_enquiry = false;
     bool is_spread = false;
+    std::optional<Term> first_offered_in;
   };
 
   void sign_more();
+  bool closing_awaits_opening() const;
   // Returns false if an enquiry had to be signed instead.
   bool sign(Unsigned& given);
-  void enqueue(std::optional<RequestId> id, uint64_t serial, Entry order);
+  Signed& enqueue(std::optional<Request> request, uint64_t serial, Entry order);
+  void take_verdict(const Signed& order, const Entry& entry, const Outcome& outcome);
+  void use_up_superseded();
+  void make_way_for_mutes();
+  uint64_t oldest(const auto& is_of_kind) const;
   void end_enquiry(Verdict verdict);
   void give_up_those_not_awaited(bool has_skipped);
   void refuse(const Signed& order, const Reason& why, bool may_have_applied = false);
 
   Replica& replica_;
   Answers& answers_;
+  const RequestQueue& requests_;
   UnsavedOrders& unsaved_;
   OfferTimer timer_{replica_};
   std::list<Unsigned> unsigned_;

@@ -32,17 +32,35 @@ bool RequestQueue::has_room_for_number() const {
   return bytes < (may_pipeline() ? kWindowBytes : kEntriesBudget);
 }
 
+// A ballot is signed over its vote, so it waits until the ledger is known to show that vote, if
+// there is one.
+bool RequestQueue::can_judge(const Unnumbered& waiting) const {
+  if (waiting.request.kind != RequestKind::kVote) return true;
+  return replica_.attendance.is_current() &&
+         (waiting.request.vote <= replica_.ledger().last_index() ||
+          replica_.host.current_at() >= waiting.made_at);
+}
+
+void RequestQueue::number(Unnumbered& waiting) {
+  auto& [request, serial, made_at] = waiting;
+  // A line of chat is queued even if it is a retry, since other members count each run's lines.
+  if (request.kind != RequestKind::kChat && answers_.answer_if_retry(request.id)) return;
+  if (request.kind == RequestKind::kVote) {
+    const Result<std::string> ballot = ballot_for(request, replica_);
+    if (!ballot) return answers_.refuse(request.id, plainly(ballot.why()));
+    request.text = *ballot;
+  }
+  enqueue({request.id, serial, made_at}, draft(request));
+}
+
 void RequestQueue::number_more(uint64_t before, bool may_leave) {
   // A retry waits until this peer can know what became of its first try.
   const bool must_wait =
       answers_.is_held() || (answers_.has_retries() && !replica_.attendance.is_current());
   for (; !unnumbered_.empty() && unnumbered_.front().serial < before && !must_wait &&
-         has_room_for_number();
+         has_room_for_number() && can_judge(unnumbered_.front());
        unnumbered_.pop_front()) {
-    const auto& [request, serial, made_at] = unnumbered_.front();
-    // A line of chat is queued even if it is a retry, since other members count each run's lines.
-    if (request.kind == RequestKind::kChat || !answers_.answer_if_retry(request.id))
-      enqueue({request.id, serial, made_at}, draft(request));
+    number(unnumbered_.front());
   }
   if (may_leave && unnumbered_.empty() && std::exchange(wants_to_leave_, false))
     enqueue({}, {.kind = EntryKind::kLeave});
@@ -157,6 +175,34 @@ uint64_t RequestQueue::oldest() const {
   return unnumbered_.empty() ? UINT64_MAX : unnumbered_.front().serial;
 }
 
+uint64_t RequestQueue::oldest_but_text() const {
+  for (const Numbered& request : numbered_) {
+    if (!control::has_text(request.kind)) return request.serial;
+  }
+  for (const Unnumbered& each : unnumbered_) {
+    if (!lanternhall::has_text(each.request.kind)) return each.serial;
+  }
+  return UINT64_MAX;
+}
+
+uint64_t RequestQueue::newest_but_text() const {
+  uint64_t newest = 0;
+  for (const Numbered& request : numbered_) {
+    if (request.id && !control::has_text(request.kind)) newest = request.serial;
+  }
+  for (const Unnumbered& each : unnumbered_) {
+    if (!lanternhall::has_text(each.request.kind)) newest = each.serial;
+  }
+  return newest;
+}
+
+bool RequestQueue::has_ballot(uint64_t before) const {
+  return std::ranges::count(numbered_, EntryKind::kBallot, &Numbered::kind) > 0 ||
+         std::ranges::any_of(unnumbered_, [before](const Unnumbered& each) {
+           return each.request.kind == RequestKind::kVote && each.serial < before;
+         });
+}
+
 bool RequestQueue::has_text() const {
   return std::ranges::any_of(numbered_, control::has_text, &Numbered::kind) ||
          std::ranges::any_of(unnumbered_, [](const Unnumbered& each) {
@@ -165,13 +211,14 @@ bool RequestQueue::has_text() const {
 }
 
 std::optional<std::pair<std::string_view, RequestToken>> RequestQueue::waiting_line(
-    size_t ahead) const {
+    size_t ahead, uint64_t before) const {
   for (const Numbered& request : numbered_) {
     if (request.kind != EntryKind::kChat || ahead-- != 0) continue;
     const Entry line = decode_trusted(request.body);
     return {{line.text, line.token}};
   }
   for (const Unnumbered& each : unnumbered_) {
+    if (each.serial >= before) break;
     if (each.request.kind == RequestKind::kChat && ahead-- == 0)
       return {{each.request.text, each.request.token}};
   }

@@ -58,12 +58,19 @@ class RequestQueue {
   size_t size() const { return unnumbered_.size() + numbered_.size(); }
   // The serial of the oldest request that has no answer, or UINT64_MAX.
   uint64_t oldest() const;
+  // The serials of the oldest and the newest request that no order may pass, or UINT64_MAX and 0.
+  uint64_t oldest_but_text() const;
+  uint64_t newest_but_text() const;
+  // A ballot is waiting that is numbered, or whose serial is below `before`.
+  bool has_ballot(uint64_t before) const;
   bool has_text() const;
   bool leave_waits() const { return !numbered_.empty() && !numbered_.back().id; }
   // The numbered request that will give this member its place in the queue of hands.
   Submit::Hand raised_hand() const;
-  // The text of the unanswered line that has `ahead` other lines before it.
-  std::optional<std::pair<std::string_view, RequestToken>> waiting_line(size_t ahead) const;
+  // The text of the unanswered line that has `ahead` other lines before it, if its serial is below
+  // `before`.
+  std::optional<std::pair<std::string_view, RequestToken>> waiting_line(size_t ahead,
+                                                                        uint64_t before) const;
   // Since when requests have waited without any of them being answered, or kNever.
   Time chat_waits_since() const { return oldest() == UINT64_MAX ? kNever : chat_moved_at_; }
   // The same, but counting only numbered requests and the leave.
@@ -86,6 +93,8 @@ class RequestQueue {
   };
 
   bool has_room_for_number() const;
+  bool can_judge(const Unnumbered& waiting) const;
+  void number(Unnumbered& waiting);
   bool may_pipeline() const;
   void enqueue(Numbered request, Entry entry);
   void void_if_retry(Numbered& request) const;

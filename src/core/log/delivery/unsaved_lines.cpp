@@ -195,12 +195,19 @@ bool UnsavedLines::any_of_members() const {
       authors_, [this](const auto& each) { return is_of_member(each.first, each.second); });
 }
 
+bool UnsavedLines::any_of_guests() const {
+  return std::ranges::any_of(authors_, [this](const auto& each) {
+    return is_of_member(each.first, each.second) &&
+           !replica_.ledger().roster().find(each.first.member)->chairs();
+  });
+}
+
 size_t UnsavedLines::own_lines() const {
   const auto own = authors_.find(replica_.run());
   return own == authors_.end() ? 0 : own->second.lines.size();
 }
 
-void UnsavedLines::sign_own(const RequestQueue& own, Alarm& alarm) {
+void UnsavedLines::sign_own(const RequestQueue& own, uint64_t before, Alarm& alarm) {
   const Ledger& ledger = replica_.ledger();
   const Time waits_since = own.chat_waits_since();
   if (waits_since == kNever) return;
@@ -220,7 +227,7 @@ void UnsavedLines::sign_own(const RequestQueue& own, Alarm& alarm) {
     line.kicked.push_back(member);
   }
   while (has_room_for(replica_.id())) {
-    const auto waiting = own.waiting_line(held_through(line.author, *self) - self->lines);
+    const auto waiting = own.waiting_line(held_through(line.author, *self) - self->lines, before);
     if (!waiting) return;
     line.ordinal = held_through(line.author, *self) + 1;
     std::tie(line.text, line.token) = *waiting;
@@ -251,9 +258,9 @@ void UnsavedLines::pass_on(Author& author, MemberId to, Alarm& alarm) {
   alarm.no_later_than(neighbour.again);
 }
 
-void UnsavedLines::poll(const RequestQueue& own, bool shows_own, Alarm& alarm) {
+void UnsavedLines::poll(const RequestQueue& own, uint64_t before, Alarm& alarm) {
   review();
-  if (shows_own) sign_own(own, alarm);
+  if (own.oldest() < before) sign_own(own, before, alarm);
   if (authors_.empty()) return;
   std::vector<MemberId> neighbours = replica_.tree.children();
   neighbours.push_back(replica_.tree.parent());

@@ -32,11 +32,12 @@ class UnsavedLines {
   void on_applied(const Entry& entry, Verdict verdict);
   // This peer is stopping, so it will not learn the fate of the lines that still wait.
   void close();
-  // This run's new lines are shown to the others only if `shows_own` is set.
-  void poll(const RequestQueue& own, bool shows_own, Alarm& alarm);
+  // This run's new lines are shown to the others only if their serials are below `before`.
+  void poll(const RequestQueue& own, uint64_t before, Alarm& alarm);
   // Whether any member's line is waiting. Lines of dropped members do not count, since they may
   // wait for ever.
   bool any_of_members() const;
+  bool any_of_guests() const;
   size_t own_lines() const;
 
  private:
@@ -71,7 +72,7 @@ class UnsavedLines {
   Neighbour& neighbour_of(Author& author, MemberId member);
   bool has_room_for(MemberId member) const;
   bool is_of_member(const RunId& run, const Author& author) const;
-  void sign_own(const RequestQueue& own, Alarm& alarm);
+  void sign_own(const RequestQueue& own, uint64_t before, Alarm& alarm);
   void keep(const PresentRun& run, const SignedLine& line);
   void tell(const Author& author, const Line& line, UnsavedLine::Fate fate,
             UnsavedLine::Loss why = {});

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "core/log/delivery/answers.h"
-
 namespace lanternhall::control {
 namespace {
 
@@ -17,7 +15,7 @@ constexpr std::ptrdiff_t kMostOfAModerator = 4 * kMostSignedOrders;
 // The ledger may be behind, and lack the author's promotion.
 bool UnsavedOrders::is_done_with(const Entry& order) const {
   const Ledger& ledger = replica_.ledger();
-  return !ledger.awaits(order) ||
+  return !ledger.awaits(order) || ledger.is_superseded(order) ||
          (ledger.applied() >= order.seen && !ledger.moderator(order.author.member));
 }
 
@@ -34,11 +32,20 @@ bool UnsavedOrders::holds_one_ahead_of(const Entry& order) const {
   for (const Held& held : held_) {
     const Entry other = held.entry();
     if (other.author == order.author && other.number == order.number) break;
+    // Every order may pass an `end`, which may be waiting for a line behind that very order.
     const OrderLane lane = lane_of(other.kind);
-    if (other.author != order.author && (lane == OrderLane::kPrompt || lane == lane_of(order.kind)))
+    if (other.author != order.author && other.kind != EntryKind::kEnd &&
+        (lane == OrderLane::kPrompt || lane == lane_of(order.kind)))
       return true;
   }
   return false;
+}
+
+bool UnsavedOrders::holds_any_that_lasts() const {
+  return std::ranges::any_of(held_, [this](const Held& held) {
+    const Entry order = held.entry();
+    return traits_of(order.kind).lasts != Lasts::kBriefly && replica_.whole_ledger().awaits(order);
+  });
 }
 
 bool UnsavedOrders::holds_kick_of(MemberId member) const {
@@ -65,8 +72,18 @@ uint64_t UnsavedOrders::last_on_subject_of(const Entry& order) const {
   return last;
 }
 
-void UnsavedOrders::add_own(ByteView body) {
-  held_.push_back({++last_serial_, {body.begin(), body.end()}});
+uint64_t UnsavedOrders::last_in_lane_of(const Entry& order) const {
+  for (auto held = held_.rbegin(); held != held_.rend(); ++held) {
+    const Entry waiting = held->entry();
+    if (waiting.author != order.author && waiting.kind != EntryKind::kEnd &&
+        lane_of(waiting.kind) == lane_of(order.kind))
+      return id_of_order(waiting);
+  }
+  return 0;
+}
+
+void UnsavedOrders::add(ByteView body) {
+  held_.push_back({++last_serial_, {body.begin(), body.end()}, answers_.last_serial()});
 }
 
 bool UnsavedOrders::on_orders(MemberId from, const SignedOrders& orders) {
@@ -84,7 +101,7 @@ bool UnsavedOrders::on_orders(MemberId from, const SignedOrders& orders) {
     if (!author || std::ranges::count_if(held_, is_theirs) >= kMostOfAModerator) return true;
     if (!replica_.transport.verify(author->key, signed_part(*order), order->signature))
       return false;
-    held_.push_back({++last_serial_, {body.begin(), body.end()}});
+    add(body);
   }
   replica_.post.send(from, OrdersHeld{orders.through});
   return true;

@@ -3,7 +3,7 @@
 #include <list>
 #include <map>
 
-#include "core/log/replica/replica.h"
+#include "core/log/delivery/answers.h"
 
 namespace lanternhall::control {
 
@@ -18,13 +18,14 @@ class UnsavedOrders {
   struct Held {
     uint64_t serial = 0;
     Bytes body;
+    uint64_t last_request = 0;  // the serial of this run's last request when the order came
 
     Entry entry() const { return decode_trusted(body); }
   };
 
-  explicit UnsavedOrders(Replica& replica) : replica_(replica) {}
+  UnsavedOrders(Replica& replica, const Answers& answers) : replica_(replica), answers_(answers) {}
 
-  void add_own(ByteView body);
+  void add(ByteView body);
   // Returns false if any of the orders is malformed or forged.
   bool on_orders(MemberId from, const SignedOrders& orders);
   void on_held(MemberId from, const OrdersHeld& held);
@@ -39,9 +40,13 @@ class UnsavedOrders {
   bool holds(const Entry& order) const;
   // Another run's order came here first, and must be stored first.
   bool holds_one_ahead_of(const Entry& order) const;
+  // One of them would have an effect beyond this meeting.
+  bool holds_any_that_lasts() const;
   bool holds_kick_of(MemberId member) const;
   // The id of the last order of another moderator that will decide the same subject, or 0.
   uint64_t last_on_subject_of(const Entry& order) const;
+  // The id of the last order of any other run in the same lane, or 0.
+  uint64_t last_in_lane_of(const Entry& order) const;
   // Rises with each order that comes.
   uint64_t last_serial() const { return last_serial_; }
   // This peer has heard of every order that any member gave before this time. It knows that from
@@ -62,6 +67,7 @@ class UnsavedOrders {
   void note_who_is_heard();
 
   Replica& replica_;
+  const Answers& answers_;
   std::list<Held> held_;
   std::map<MemberId, Neighbour> neighbours_;
   uint64_t last_serial_ = 0;

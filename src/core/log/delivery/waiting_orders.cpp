@@ -21,11 +21,24 @@ bool WaitingOrders::mutes_own_microphone(const Entry& order, const Outcome& outc
   return order.kind == EntryKind::kMuteAll && !later.moderator(replica_.id());
 }
 
+void WaitingOrders::note_limits(const Ledger& later) {
+  const Ledger& ledger = replica_.ledger();
+  // A limit that is in the log but is not held as unsaved is about to be applied anyway.
+  if (unsaved_.all().empty()) return;
+  for (const Member& member : later.roster().members()) {
+    if (!later.may_speak(member.id) && ledger.may_speak(member.id)) audience_.push_back(member.id);
+    if (!later.may_share(member.id) && ledger.may_share(member.id))
+      barred_screens_.push_back(member.id);
+  }
+}
+
 void WaitingOrders::try_orders() {
   const Ledger& ledger = replica_.ledger();
   std::erase_if(own_mutes_, [&](const Entry& mute) { return !ledger.awaits(mute); });
   silenced_.clear();
   kicked_.clear();
+  audience_.clear();
+  barred_screens_.clear();
   if (unsaved_.all().empty() && !replica_.any_uncommitted(silences)) return;
 
   Ledger later = ledger;
@@ -52,6 +65,7 @@ void WaitingOrders::try_orders() {
       note(order, later.foresee(order));
   }
 
+  note_limits(later);
   // A newcomer may inherit a mute with its name, and a later order may have lifted either kind.
   for (const MemberId member : later.roster().all_silenced()) {
     if (!ledger.roster().silenced(member)) silenced_.push_back(member);
@@ -76,9 +90,9 @@ void WaitingOrders::review() {
   const Ledger& ledger = replica_.ledger();
   const std::tuple inputs(ledger.applied(), replica_.store.end(), unsaved_.last_serial());
   if (std::exchange(tried_, inputs) != inputs) {
-    const std::vector<MemberId> were_silenced = silenced_;
+    const std::tuple before(silenced_, audience_, barred_screens_);
     try_orders();
-    if (silenced_ != were_silenced) replica_.revision.raise();
+    if (std::tie(silenced_, audience_, barred_screens_) != before) replica_.revision.raise();
   }
   std::erase_if(shunned_, [this](MemberId member) { return !kicks(member); });
   // Kicked members are ignored only in an outage. Under a council of members, a kick may need its

@@ -7,12 +7,12 @@
 
 namespace lanternhall::control {
 
-// Decides which mutes and kicks this peer obeys before they are committed.
+// Decides which mutes, kicks and limits this peer obeys before they are committed.
 //
 // Some of those orders are uncommitted entries of this peer's log, and others are in UnsavedOrders.
 // All are applied to a copy of the ledger, so each has exactly the effect that it will have once it
-// is committed. The one exception is that none lifts a mute that is already committed. This class
-// also tells the application whom those orders silence, but gives it no ordered event.
+// is committed. The one exception is that none lifts a mute or a limit that is already committed.
+// This class also tells the application whom those orders silence, but gives it no ordered event.
 class WaitingOrders {
  public:
   WaitingOrders(Replica& replica, const UnsavedOrders& unsaved)
@@ -21,6 +21,9 @@ class WaitingOrders {
   // May be called only while this peer's ledger is current.
   void review();
   const std::vector<MemberId>& silenced() const { return silenced_; }
+  // The members who will not be allowed to speak, and to share a screen.
+  const std::vector<MemberId>& audience() const { return audience_; }
+  const std::vector<MemberId>& barred_screens() const { return barred_screens_; }
   // The members whose kicks are waiting. They are sent no chat.
   const std::vector<MemberId>& kicked() const { return kicked_; }
   bool kicks(MemberId member) const { return std::ranges::count(kicked_, member) > 0; }
@@ -42,12 +45,15 @@ class WaitingOrders {
 
  private:
   void try_orders();
+  void note_limits(const Ledger& later);
   bool mutes_own_microphone(const Entry& order, const Outcome& outcome, const Ledger& later) const;
 
   Replica& replica_;
   const UnsavedOrders& unsaved_;
   std::tuple<Position, LogEnd, uint64_t> tried_;  // the inputs of try_orders()
   std::vector<MemberId> silenced_;
+  std::vector<MemberId> audience_;
+  std::vector<MemberId> barred_screens_;
   std::vector<MemberId> kicked_;
   std::vector<MemberId> shunned_;
   std::set<MemberId> informed_;  // the roster of the meeting in which the shunning began

@@ -72,7 +72,7 @@ bool MeetingBoundary::have_all_left(const Ledger& ledger) const {
          });
 }
 
-Boundary MeetingBoundary::decide(bool backer_has_stayed) {
+Boundary MeetingBoundary::decide(bool backer_has_stayed, bool holds_orders) {
   review();
   const Ledger& ledger = replica_.whole_ledger();
   if (ledger.devices().empty()) return Boundary::kNone;
@@ -87,6 +87,9 @@ Boundary MeetingBoundary::decide(bool backer_has_stayed) {
   // If this run is left over from an earlier meeting, the company that it has kept says nothing
   // about the current one.
   if (goes_on) return ledger.is_left_over(replica_.run()) ? Boundary::kBacklog : Boundary::kNone;
+  // It has heard nobody for long, but has been awake, and its meeting is still the log's last.
+  if (holds_orders && replica_.isolation.woke_at() == kLongAgo && ledger.present(replica_.run()))
+    return Boundary::kBacklog;
   // Voters elect without the keeper, and none of them has had a host for 30 s.
   const bool voters_were_away = !replica_.store.is_kept() && replica_.attendance.has_joined();
   if (is_vacant_ || voters_were_away || (client && client->vacancy() >= keeper::kMeetingEndsAfter))

@@ -27,8 +27,9 @@ class MeetingBoundary {
   void review();
   void on_woken();
 
-  // May be called only once this peer has won, and has the complete log.
-  Boundary decide(bool backer_has_stayed);
+  // May be called only once this peer has won, and has the complete log. `holds_orders`
+  // says that it has unsaved ones which would lapse with the meeting.
+  Boundary decide(bool backer_has_stayed, bool holds_orders);
 
   // Members who are meeting out of the keeper's reach look to it like members who have gone. So a
   // peer that is about to end something first gives them time to reach the keeper. The next two

@@ -47,7 +47,10 @@ class Attendance {
   // Identifies the present rest while no host has released this member from its duties. Otherwise
   // it is 0.
   uint64_t unreleased_rest() const;
+  // This run has a ballot on its way to the host. See LastCall.
+  bool ballot_waits() const { return ballot_waits_; }
 
+  void set_ballot_waits(bool waits) { ballot_waits_ = waits; }
   void on_joined(Position position);
   void on_own_join_applied(Position position) {
     has_caught_up_ = true;
@@ -73,6 +76,7 @@ class Attendance {
   Generation reentered_after_;
   bool has_caught_up_ = false;
   bool is_vouched_for_ = false;
+  bool ballot_waits_ = false;
   Time needed_until_ = kLongAgo;
   Time dismissed_until_ = kLongAgo;
   Time resting_since_ = kNever;

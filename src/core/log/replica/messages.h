@@ -112,15 +112,17 @@ struct AppendReply {
   bool owes_transfer = false;  // it is unfit, but was crowned for a transfer request
   bool is_tab = false;
   Release release;
+  bool ballot_waits = false;  // see LastCall
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.stamp, self.matched, self.stored, self.commit, self.rejected,
           self.try_after, self.notice, self.fitness, self.voice, self.rest);
     // These are frequent, so an empty list takes no byte.
-    bool is_extended = self.release != Release{};
+    bool is_extended = self.release != Release{} || self.ballot_waits;
     codec.flags(self.is_tab, is_extended);
     if (self.fitness != Fitness::kFit) codec(self.owes_transfer);
-    if (is_extended) codec.extensions(extension<80>(self.release));
+    if (is_extended)
+      codec.extensions(extension<80>(self.release), extension<110>(self.ballot_waits));
   }
 };
 

@@ -316,6 +316,7 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
   member->fitness = member->lacks_keeper ? Fitness::kFit : reply.fitness;
   member->owes_transfer = reply.owes_transfer;
   member->is_tab = reply.is_tab;
+  member->ballot_waits = reply.ballot_waits;
   member->release = reply.release;
   member->voice = reply.voice;
   member->notice = std::max(member->notice, reply.notice);

@@ -43,6 +43,7 @@ struct Progress {
   bool owes_transfer = false;
   bool lacks_keeper = false;
   bool is_tab = false;
+  bool ballot_waits = false;
   Release release;             // taken to be the earliest release until it has replied
   std::optional<Voice> voice;  // set once it has replied
   // Its leave or kick is waiting for its seat to be taken away.

@@ -152,6 +152,9 @@ struct Entry {
   // In an order: requests of its author were waiting that it may not pass. Only the author knows
   // when those are stored, so a host that holds the order leaves it to the author for a while.
   bool follows_requests = false;
+  // In an order: the id of the last one of another run and the same lane that its author knew to be
+  // waiting, or 0. It is unset in the orders of release 0.6.0.
+  std::optional<uint64_t> last_known_order;
 
   static void extensions(auto& self, auto& codec) {
     codec.extensions(
@@ -160,7 +163,8 @@ struct Entry {
         extension<26>(self.seen_index), extension<27>(self.is_carried),
         extension<35>(self.follows_order), extension<55>(self.relay_only), extension<90>(self.call),
         extension<91>(self.grant), extension<92>(self.payload), extension<93>(self.names_account),
-        extension<94>(self.is_service), extension<110>(self.follows_requests));
+        extension<94>(self.is_service), extension<110>(self.follows_requests),
+        extension<111>(self.last_known_order));
   }
 
   bool raises_hand() const { return kind == EntryKind::kHand && setting != 0; }

@@ -116,9 +116,10 @@ enum class Precedence : uint8_t {
 // What members do about an order while it waits to be stored.
 enum class Meanwhile : uint8_t {
   kWaits,
-  kSilences,    // its target's media is stopped, and its devices go off
-  kShuns,       // its target's media is stopped, and it is sent no chat
-  kSwitchesOff  // devices go off
+  kSilences,     // its target's media is stopped, and its devices go off
+  kShuns,        // its target's media is stopped, and it is sent no chat
+  kSwitchesOff,  // microphones go off
+  kLimits,       // those whom it does not allow to speak or to share are stopped
 };
 
 // How long its effect lasts.
@@ -142,7 +143,8 @@ struct EntryTraits {
   // With no default, a row that lacks a property does not compile.
   constexpr EntryTraits(EntryKind its_kind, Maker its_maker, Aim its_aim, Content its_content,
                         Precedence its_precedence, Meanwhile its_meanwhile, EntryKind its_subject,
-                        Lasts its_lasts, Expires its_expires, Standing its_standing)
+                        EntryKind its_yields_to, Lasts its_lasts, Expires its_expires,
+                        Standing its_standing)
       : kind(its_kind),
         maker(its_maker),
         aim(its_aim),
@@ -150,6 +152,7 @@ struct EntryTraits {
         precedence(its_precedence),
         meanwhile(its_meanwhile),
         subject(its_subject),
+        yields_to(its_yields_to),
         lasts(its_lasts),
         expires(its_expires),
         standing(its_standing) {}
@@ -161,6 +164,9 @@ struct EntryTraits {
   Precedence precedence;
   Meanwhile meanwhile;
   EntryKind subject;
+  // A kind of order that this one would undo if it came late, besides those on its subject. No
+  // verdict rests on this. See RecentOrders.
+  EntryKind yields_to;
   Lasts lasts;
   Expires expires;
   Standing standing;

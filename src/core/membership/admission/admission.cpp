@@ -42,6 +42,7 @@ uint64_t Admission::next_request(const Device& author) const {
 }
 
 bool Admission::is_new(const Entry& order) const {
+  if (order.is_carried && replica_.whole_ledger().is_superseded(order)) return false;
   return replica_.ledger().awaits(order) && !replica_.any_uncommitted([&](const Entry& logged) {
     return is_order(logged.kind) && logged.author == order.author &&
            lane_of(logged.kind) == lane_of(order.kind) && logged.number >= order.number;
@@ -69,6 +70,7 @@ void Admission::append(const Entry& request) {
 
 bool Admission::take_carried(Entry order) {
   order.is_carried = true;
+  if (!is_new(order)) return false;
   if (!replication_.established() || !has_room_for(order, encode(order).size(), kCreditForOrders))
     return false;
   append(order);

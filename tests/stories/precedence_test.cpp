@@ -1,0 +1,149 @@
+#include "stories/small_meeting.h"
+
+// What an order may pass on its way into the log, and what may pass an order.
+namespace lanternhall::story {
+namespace {
+
+using enum RequestKind;
+using testing::ElementsAre;
+
+class Precedence : public SmallMeeting {
+ protected:
+  void SetUp() override { meet({"ada", "bo", "cy", "di"}); }
+
+  // The kinds of the last events, without chat.
+  std::vector<EventKind> last_kinds(size_t count) const {
+    std::vector<EventKind> kinds;
+    for (const Applied& event : call.diary("cy").all<Applied>()) {
+      if (event.kind != EventKind::kChat) kinds.push_back(event.kind);
+    }
+    return {kinds.end() - static_cast<std::ptrdiff_t>(count), kinds.end()};
+  }
+};
+
+TEST_F(Precedence, AClosingWaitsForItsAuthorsBallotBehindHerChat) {
+  hold_vote();
+  expect_acked({call.transfer_host("ada", "bo")});
+  paste("ada");
+  expect_acked({cast("ada"), call.order("ada", kCloseVote, "")});
+}
+
+TEST_F(Precedence, AClosingWaitsForTheBallotsThatWereCastAsTheHostDied) {
+  hold_vote();
+  expect_acked({call.transfer_host("ada", "bo")});
+  call.run_for(2s);
+  call.kill("bo");
+  paste("cy");
+  const std::vector ballots{cast("ada"), cast("cy"), cast("di")};
+  call.run_for(400ms);
+  expect_acked({call.order("ada", kCloseVote, "")});
+  expect_acked(ballots);
+}
+
+TEST_F(Precedence, AClosingWaitsForGuestsBallotsAfterAnOutageThoughItsAuthorHasGone) {
+  hold_vote();
+  lose_server();
+  paste("cy");
+  const std::vector ballots{cast("bo"), cast("cy")};
+  call.run_for(1s);
+  call.order("ada", kCloseVote, "");
+  call.order("ada", kKick, "di");
+  call.run_for(2s);
+  call.kill("ada");
+  call.set_rendezvous_up(true);
+  expect_acked(ballots);
+  EXPECT_TRUE(call.run_until([&] { return count_of("cy", EventKind::kKick) == 1; }));
+  EXPECT_FALSE(vote("cy").is_open);
+  EXPECT_THAT(vote("cy").totals, ElementsAre(2, 0));
+}
+
+TEST_F(Precedence, AClosingDoesNotWaitLongForAVoterWhoHasCrashed) {
+  hold_vote();
+  call.kill("di");
+  EXPECT_EQ(call.await(call.order("ada", kCloseVote, ""), 3s), Answer::kAcked);
+}
+
+TEST_F(Precedence, AClosingClosesTheVoteThatItsAuthorHasJustOpened) {
+  expect_acked({open_vote("ada"), call.order("ada", kCloseVote, "")});
+}
+
+TEST_F(Precedence, AMuteIsObeyedBehindAClosingThatCannotBeSignedYet) {
+  lose_server();
+  open_vote("ada");
+  const Ticket closing = call.order("ada", kCloseVote, "");
+  call.order("ada", kMuteMicrophone, "bo");
+  call.run_for(1s);
+  EXPECT_EQ(call.diary("bo").all<MicrophoneMuted>().size(), 1U);
+  EXPECT_EQ(call.answer(closing), Answer::kRefused);
+}
+
+TEST_F(Precedence, AKickWaitsForItsAuthorsHandAndNoticeButIsObeyedAtOnce) {
+  lose_server();
+  paste("ada");
+  const std::vector asked{call.order("ada", kRaiseHand, ""), call.order("ada", kRecording, "on"),
+                          call.order("ada", kKick, "di")};
+  call.run_for(1s);
+  EXPECT_THAT(call.diary("cy").all<UnsavedMutes>().back().names, ElementsAre("di"));
+  call.set_rendezvous_up(true);
+  expect_acked(asked);
+  call.run_for(1s);
+  EXPECT_THAT(last_kinds(3),
+              ElementsAre(EventKind::kHandRaised, EventKind::kRecording, EventKind::kKick));
+}
+
+TEST_F(Precedence, TwoModeratorsKicksThatWaitForTheirHandsDoNotWaitForEachOther) {
+  ask("ada", kPromote, "bo");
+  call.join("ed");
+  lose_server();
+  std::vector<Ticket> asked;
+  for (const auto& [chair, target] : {std::pair("ada", "di"), {"bo", "ed"}}) {
+    paste(chair);
+    asked.push_back(call.order(chair, kWhoMayChat, "moderators"));
+    asked.push_back(call.order(chair, kRaiseHand, ""));
+    asked.push_back(call.order(chair, kKick, target));
+    call.run_for(2s);
+  }
+  paste("cy");
+  call.run_for(2s);
+  call.set_rendezvous_up(true);
+  expect_acked(asked);
+  for (const Applied& event : call.diary("di").all<Applied>())
+    EXPECT_FALSE(event.from != "ada" && event.kind == EventKind::kChat);
+}
+
+TEST_F(Precedence, ALineIsShownAtOnceButIsStoredAfterItsAuthorsLimitOnChat) {
+  lose_server();
+  paste("bo");
+  const std::vector asked{call.order("ada", kWhoMayChat, "moderators"), call.chat("ada", "order!")};
+  call.run_for(5s);
+  EXPECT_EQ(std::ranges::count(call.diary("cy").all<UnsavedLine>(), "order!", &UnsavedLine::text),
+            1);
+  call.set_rendezvous_up(true);
+  expect_acked(asked);
+  EXPECT_EQ(call.diary("ada").all<Applied>().back().text, "order!");
+}
+
+TEST_F(Precedence, AnEndWaitsForTheLineBehindAnotherModeratorsLimit) {
+  ask("ada", kPromote, "bo");
+  lose_server();
+  const Ticket end = call.order("bo", kEnd, "");
+  call.run_for(1s);
+  const std::vector asked{call.order("ada", kWhoMayChat, "moderators"), call.chat("ada", "wait")};
+  call.run_for(5s);
+  call.set_rendezvous_up(true);
+  expect_acked(asked);
+  expect_acked({end});
+}
+
+TEST_F(Precedence, AGuestsLineDoesNotWaitForEverBehindALimitThatHeMayNotSet) {
+  lose_server();
+  const Ticket limit = call.order("bo", kWhoMayChat, "moderators");
+  const Ticket line = call.chat("bo", "worth a try");
+  call.run_for(5s);
+  call.set_rendezvous_up(true);
+  expect_acked({line});
+  EXPECT_EQ(call.answer(limit), Answer::kRefused);
+}
+
+}  // namespace
+}  // namespace lanternhall::story
