@@ -20,7 +20,7 @@ Each earlier fix had added a witness or a threshold. A server that was off for 6
 | The boot clock counts whenever it has grown | Safe after a reboot of the same machine. A folder that moves to a machine with 200 days of uptime would lose its chat. |
 | The lesser of the boot clock's and the date's difference | That move with a wrong date still erases. |
 | **The boot clock counts if it has moved as far as the date, to a second** | Chosen. The date can only veto. It needs nothing new from the system, and works across the upgrade. |
-| A partner that kept running proves the stop | True, but it needs each partner's clock, run and disk followed through their own restarts. It only hastens erasure, so it was not built. |
+| A partner that kept running proves the stop | True, but it needs each partner's clock, run and disk followed through their own restarts. It was [built later](bugs/a-rebooted-server-serves-expired-chat.md), for a partner that does not restart. |
 
 These were reasoned, and only the choice was built. Every other stop counts for nothing until the operator states it.
 

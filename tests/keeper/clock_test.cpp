@@ -380,6 +380,62 @@ TEST(ProvenTimeAtThree, AStatedStopAgesNoLineThatWasCopiedAfterIt) {
   EXPECT_EQ(bed.server(0).server()->listing_after(bed.now, {}).value_or(Listing{}).idle / 1h, 2);
 }
 
+// Server 0 is off for two hours of a line's one day, while the other two go on.
+class RebootOfOne : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(ada.create());
+    bed.run_for(10s);
+    write_line(bed, ada, "before the stop");
+    ada.is_up = false;
+    bed.run_for(1min);
+    bed.server(0).lose_power();
+    bed.run_for(2h);
+  }
+  // Its boot clock begins anew, which to the server is the same as a date that has moved apart.
+  void reboot() {
+    bed.server(0).config().wall_clock += 60 * kDay;
+    bed.restart(0);
+    bed.run_for(10s);
+  }
+  std::optional<Duration> lasted() { return bed.server(0).server()->stops().back().lasted; }
+
+  Bed bed{3, 1, {.chat_days = 1}};
+  Member& ada = bed.add(1);
+};
+
+TEST_F(RebootOfOne, IsTimedByAPartnerThatKeptRunning) {
+  reboot();
+  EXPECT_GE(lasted(), 2h - 2s);
+  EXPECT_LE(lasted(), 2h + 1min);
+  EXPECT_EQ(bed.server(0).server()->listing_after(bed.now, {}).value_or(Listing{}).idle / 1h, 2);
+  EXPECT_EQ(bed.texts_on_disks(), 3);
+}
+
+TEST_F(RebootOfOne, IsNotTimedByPartnersThatRestartedMeanwhile) {
+  for (const size_t server : {1, 2}) bed.restart(server);
+  bed.run_for(10min);
+  reboot();
+  EXPECT_EQ(lasted(), std::nullopt);
+}
+
+TEST_F(RebootOfOne, KeepsTheLengthThatTheOperatorHasStated) {
+  bed.restart_after(0, 1h);
+  bed.run_for(10s);
+  EXPECT_EQ(lasted(), 1h);
+}
+
+TEST(Calendar, AMessageThatWaitedMakesNoStopSeemLonger) {
+  Calendar calendar;
+  calendar.start(kYear, 1h, 0, 1);
+  calendar.advance(5h);  // all of it paused, with the message in its socket
+  calendar.hear_partner(1, 7, 1h, 5h);
+  calendar.start(kYear + 8h, 0h, 1, 2);
+  EXPECT_TRUE(calendar.hear_partner(1, 7, 9h, 0s));
+  EXPECT_EQ(calendar.stops().back().lasted, 3h);
+  EXPECT_EQ(calendar.age_of(calendar.now(), 1), 3h);
+}
+
 TEST(Calendar, YearsOfStatedStopsMakeNoRowOlderAndFewMuchYounger) {
   constexpr uint32_t kStops = 2000;
   Calendar calendar;

@@ -44,6 +44,10 @@ void Calendar::start(Duration date, Duration boot_clock, RowId last_row, uint32_
     return;
   }
   untimed_ = now_;
+  // A partner could not tell how the time divides between two stops.
+  for (Witness& witness : witnesses_.of) {
+    if (witness.run == 0 || std::exchange(witness.stop, id) != 0) witness = {};
+  }
   if (last_row == 0) return;
   drop_shortest_unstated_stop();
   stops_.push_back({.id = id, .seems = std::max(seems, {}), .last_row = last_row});
@@ -69,6 +73,20 @@ void Calendar::state_stop(uint32_t id, Duration length) {
   if (stop == stops_.end()) return;
   stop->lasted = length;
   if (std::cmp_greater(std::ranges::count_if(stops_, is_stated), kMostStated)) merge_two_stops();
+}
+
+// Only one run's uptime is compared, since that is read from one boot clock whatever has happened
+// to the partner's date or disk. A slow message can only make the stop seem shorter.
+bool Calendar::hear_partner(size_t server, Run run, Duration uptime,
+                            std::optional<Duration> delay) {
+  const Witness before = witnesses_.of[server];
+  if (delay) witnesses_.of[server] = {run, uptime, now_ - *delay};
+  if (before.run != run || before.stop == 0) return false;
+  const Duration uncounted = uptime - before.uptime - since(before.stamp);
+  const auto stop = std::ranges::find(stops_, before.stop, &Stop::id);
+  if (stop == stops_.end() || stop->lasted || uncounted < kLeastStep) return false;
+  state_stop(before.stop, uncounted);
+  return true;
 }
 
 void Calendar::drop_shortest_unstated_stop() {

@@ -4,6 +4,7 @@
 
 #include "core/keeper/server/storage.h"
 #include "core/keeper/wire/encoding.h"
+#include "core/keeper/wire/types.h"
 
 namespace lanternhall::keeper {
 
@@ -13,7 +14,7 @@ struct Stop {
 
   uint32_t id = 0;   // the same in all shards. 0 for several that were merged
   Duration seems{};  // its length according to the date, which is only shown to the operator
-  std::optional<Duration> lasted;  // its length as the operator has stated it
+  std::optional<Duration> lasted;  // its length as the operator or a partner has stated it
   RowId last_row = 0;              // it ages the rows up to this one
 
   static void fields(auto& self, auto& codec) {
@@ -25,7 +26,8 @@ struct Stop {
 //
 // Erased chat cannot be brought back, and any date may be wrong. So this clock counts only proven
 // time: the time while the server runs, and any stop during which the machine's boot clock kept
-// running. Any other stop counts for nothing until the operator states its length.
+// running. Any other stop counts for nothing until the operator states its length, or a partner
+// that ran all through it has timed it.
 //
 // A stated stop ages the rows that were stored before it, going by their numbers. It cannot go by
 // their stamps, because a line that is copied from a partner later gets an earlier stamp, and its
@@ -57,6 +59,10 @@ class Calendar {
   // Sets the length of that stop, replacing any earlier statement.
   void state_stop(uint32_t id, Duration length);
 
+  // A partner had been running for `uptime` when it wrote a message, at most `delay` ago. Returns
+  // true if that has given a stop its length.
+  bool hear_partner(size_t server, Run run, Duration uptime, std::optional<Duration> delay);
+
   // `id` names the stop that this start ends, in case it must be listed.
   void start(Duration date, Duration boot_clock, RowId last_row, uint32_t id);
   void advance(Duration time);
@@ -72,6 +78,7 @@ class Calendar {
   // Added in store 4, so Meta stores them among its extensions.
   static auto stops_extension(auto& self) { return extension<1>(self.stops_); }
   static auto dated_rows_extension(auto& self) { return extension<2>(self.last_dated_row_); }
+  static auto witnesses_extension(auto& self) { return extension<90>(self.witnesses_); }
 
  private:
   static constexpr size_t kMostStated = 24;
@@ -92,6 +99,26 @@ class Calendar {
     static void fields(auto& self, auto& codec) { list(codec, self, kMostStated + kMostUnstated); }
   };
 
+  // A partner's clock beside this one, when that partner was last heard.
+  struct Witness {
+    Run run = 0;
+    Duration uptime{};
+    Duration stamp{};   // no later than the moment of that uptime
+    uint32_t stop = 0;  // the one stop since then that the boot clock could not time
+
+    friend bool operator==(const Witness&, const Witness&) = default;
+    static void fields(auto& self, auto& codec) {
+      codec(self.run, self.uptime, self.stamp, self.stop);
+    }
+  };
+
+  struct Witnesses {
+    std::array<Witness, kMaxServers> of{};
+
+    friend bool operator==(const Witnesses&, const Witnesses&) = default;
+    static void fields(auto& self, auto& codec) { codec(self.of[0], self.of[1], self.of[2]); }
+  };
+
   void discount_doubts_of_store_3(RowId last_row);
   void drop_shortest_unstated_stop();
   void merge_two_stops();
@@ -102,6 +129,7 @@ class Calendar {
   Duration boot_clock_{};
   std::vector<Duration> ends_;  // when the latest runs ended, as far as that was written
   Stops stops_;
+  Witnesses witnesses_;
   // The apparent length of the stop before this run, if it is listed. It is negative if the date
   // was behind.
   std::optional<Duration> last_stop_seems_;

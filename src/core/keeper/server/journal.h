@@ -89,7 +89,7 @@ struct Meta {
           Calendar::stops_extension(self.meta.calendar),
           Calendar::dated_rows_extension(self.meta.calendar), extension<70>(self.meta.placements),
           extension<71>(self.meta.placed), extension<72>(self.meta.lost_through),
-          extension<80>(self.meta.reported));
+          extension<80>(self.meta.reported), Calendar::witnesses_extension(self.meta.calendar));
     }
   };
 

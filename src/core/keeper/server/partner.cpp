@@ -107,6 +107,8 @@ void Partner::on_datagram(const Address& from, const Header& header, ByteView da
     // era.
     if (!context_.journal.meta().distrusted) ++context_.counters.times_forgotten;
   }
+  if (const auto* follow = std::get_if<Follow>(&message.body))
+    compare_clocks(follow->uptime, link_.written_after(message));
   const auto* notices = std::get_if<Notices>(&message.body);
   if (notices && !pledged_through_ && Pledge::gives(message.pledge) &&
       message.pledge == link_.their_pledge())
@@ -135,6 +137,15 @@ void Partner::on(const Follow& follow) {
   if (follow.third != 0) third().end_runs_other_than(follow.third);
   unanswered_ = journal.meta_is_durable() ? std::nullopt : std::optional(follow);
   if (!unanswered_) answer(follow);
+}
+
+void Partner::compare_clocks(Duration uptime, Time written_after) {
+  if (uptime == Duration{}) return;  // release 0.6.0 does not tell it
+  const std::optional<Duration> delay =
+      written_after == kLongAgo ? std::nullopt : std::optional(context_.now - written_after);
+  if (!context_.journal.edit_meta().calendar.hear_partner(index(), run(), uptime, delay)) return;
+  context_.journal.hurry();
+  context_.records.hurry_expiry();
 }
 
 void Partner::answer(const Follow& follow) { tell(follow.after, follow.third); }
@@ -228,7 +239,7 @@ void Partner::follow(Alarm& alarm) {
     const Meta& meta = context_.journal.meta();
     link_.send(Follow{taken_, stored().seen, third_, context_.config.custody,
                       meta.custodies.of[index()], context_.is_resuming, this_release(),
-                      context_.commons->finalised});
+                      context_.commons->finalised, context_.now - context_.started});
     const bool is_behind = !caught_up_ || taken_.row < stored().seen.row;
     const bool is_pledging = is_heard() && pledge().binds() &&
                              !(pledge().is_given() && pledge().is_held() && third().is_silent());

@@ -81,6 +81,7 @@ class Partner {
   void on(const Usage& usage) { usage_check_.on(usage); }
   void on(const auto& message) { copier_.on(message); }
   void examine_disk(const Cursor& seen);
+  void compare_clocks(Duration uptime, Time written_after);
   void take(const Notices::Notice& notice);
   void answer(const Follow& follow);
   void tell(const Cursor& asked, Run third = 0);

@@ -25,11 +25,13 @@ struct Follow {
   bool is_resuming = false;
   Release release;    // that the asker runs
   Release finalised;  // see Commons
+  Duration uptime{};  // of the asker's run. See Calendar
 
   static void fields(auto& self, auto& codec) {
     codec(self.after, self.seen, self.third, self.is_resuming);
     codec.fixed(self.custody, self.your_custody);
-    codec.extensions(extension<80>(self.release), extension<81>(self.finalised));
+    codec.extensions(extension<80>(self.release), extension<81>(self.finalised),
+                     extension<90>(self.uptime));
   }
 };
 
