@@ -63,7 +63,8 @@ struct DemandNote {
   Crowd crowd = Crowd::kNone;  // as the sender has seen it, and not as it was told
 
   static void fields(auto& self, auto& codec) {
-    codec(self.needs_direct, self.members, self.crowd);
+    codec(self.needs_direct, self.members);
+    codec.trailing_extensions(extension<1>(self.crowd));
   }
 };
 

@@ -37,7 +37,7 @@ uint32_t with_repair(uint32_t kbps, double loss, bool layered) {
 }
 
 // How long the sender's newest datagram was on its way. Only its receiver can tell in which
-// direction a queue stands, so packets state their age as they leave, and this is added.
+// direction a queue stands.
 Duration time_under_way(const Contact& sender) {
   constexpr Duration kLongestDistance = 1200ms;
   const Duration least = sender.least_round_trip;  // is not known of a relayed path
@@ -53,6 +53,11 @@ Duration time_under_way(const Contact& sender) {
   const bool queues_here = one_way >= both_ways + flow::kStandingQueue;
   const bool queues_there = least != Duration{} && both_ways >= one_way + flow::kStandingQueue;
   return queues_here || queues_there ? one_way : both_ways;
+}
+
+// The moment for which the sender's newest datagram states its packets' ages.
+Time ages_as_of(const Contact& sender, Time arrived) {
+  return arrived - time_under_way(sender) + media::stated_trip(sender.least_round_trip);
 }
 
 }  // namespace
@@ -107,11 +112,12 @@ void Media::on_upload(const Contact& sender, Reader& body, Onward onward) {
   const auto header = body.fixed<media::HopHeader>();
   if (!body.ok()) return;
   intake_.on_upload(from, header, onward != Onward::kNothing);
-  const Time sent = context_.now - time_under_way(sender);
+  const Time as_of = ages_as_of(sender, context_.now);
   const bool gathers = may_be_packed(sender);
   if (gathers) outlet_.gather();
   while (body.remaining() > 0) {
-    const media::Entry entry = media::read_entry(body, sent);
+    media::Entry entry = media::read_entry(body, as_of);
+    entry.time_to_root = context_.now - entry.packet.born;
     if (body.ok() && entry.stream.speaker != from) intake_.note_guest(from);
     const bool video = entry.stream.kind == MediaKind::kVideo;
     const bool passes_on = onward == Onward::kAll || (video && onward == Onward::kVideo);
@@ -135,12 +141,12 @@ void Media::on_feed(const Contact& parent, Reader& body, Time arrived) {
   const auto header = body.fixed<media::HopHeader>();
   if (!body.ok()) return;
   intake_.on_feed(header, arrived);
-  const Time sent = arrived - time_under_way(parent);
+  const Time as_of = ages_as_of(parent, arrived);
   call_rate_.adopt(header.status);
   const bool gathers = may_be_packed(parent);
   if (gathers) outlet_.gather();
   while (body.remaining() > 0) {
-    const media::Entry entry = media::read_entry(body, sent);
+    const media::Entry entry = media::read_entry(body, as_of);
     if (body.ok()) relay_.on_entry(entry, Stage::kReleased);
     if (body.ok() && entry.stream.kind == MediaKind::kAudio) note_audio_age(entry, arrived);
   }

@@ -63,6 +63,8 @@ void Relay::on_entry(const Entry& entry, Stage stage, bool onward) {
   Stream* stream = open_stream(entry.stream, stage);
   if (stream == nullptr) return;
   if (stage == Stage::kHeld) stream->passed_up = onward;
+  if (entry.type != EntryType::kEcho && (stage == Stage::kReleased || context_.place.is_root))
+    stream->time_to_root = entry.time_to_root;
   if (entry.mute_ack.mutes_obeyed > stream->mute_ack.mutes_obeyed)
     stream->mute_ack = entry.mute_ack;
   // A standby's pulse carries a speaker's own packet, which tells it as much as an echo does.
@@ -210,6 +212,7 @@ void Relay::originate_now(Stream& stream, const Stream::Slot& slot) {
                          .term = context_.place.epoch.term,
                          .epoch = context_.place.epoch});
   note_carried(stream, slot.number);
+  if (stream.name().speaker == transport_.self().id) stream.time_to_root = {};
   release(stream, slot);
 }
 

@@ -10,7 +10,7 @@ void write_if_audible(Writer& out, const media::Stream& stream, media::Number nu
   const std::optional<media::Packet> packet = stream.packet(number);
   if (!packet || !media::audible(packet->audio_level)) return;
   Message entry(Channel::kTree);
-  media::write_packet(entry, stream.name(), *packet, {}, arrives);
+  media::write_packet(entry, stream.name(), *packet, {}, arrives, stream.time_to_root);
   if (entry.size() + sizeof(uint16_t) <= out.room()) out.blob(entry.written());
 }
 

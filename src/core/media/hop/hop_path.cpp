@@ -34,6 +34,7 @@ void HopPath::expect(Time now, float loss, const Audience& audience) {
 
 void HopPath::follow(const Contact& contact) {
   round_trip_ = contact.round_trip;
+  least_round_trip_ = contact.least_round_trip;
   congested_ = contact.congested;
   thin_ = contact.limit_kbps < kThinKbps;
   message_bytes_ = contact.message_bytes;

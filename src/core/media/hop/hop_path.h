@@ -20,6 +20,7 @@ class HopPath {
 
   Duration round_trip() const { return round_trip_; }
   Duration one_way() const { return round_trip_ / 2; }
+  Duration least_round_trip() const { return least_round_trip_; }
   float loss() const { return loss_.scattered(); }
   bool bursty() const { return loss_.bursty(); }
   const Audience& audience() const { return audience_; }
@@ -56,6 +57,7 @@ class HopPath {
   bool thin_ = false;
   uint16_t message_bytes_ = 0;
   Duration round_trip_ = 100ms;
+  Duration least_round_trip_{};
   Duration reordering_ = 12ms;
   flow::LossModel loss_;
   Audience audience_;

@@ -518,7 +518,8 @@ void HopSender::write_job(const Job& job, Writer& out) {
   Block& block = blocks_[job.block];
   const Stream& stream = *block.stream;
   // Ages travel whole, so that everyone below knows how late its media really is.
-  const Time as_of = context_.now + stream.forgiven(block.base);
+  const Time as_of =
+      context_.now + stated_trip(path_.least_round_trip()) + stream.forgiven(block.base);
   if (block.echo) {
     write_echo(out, stream.name(), block.base);
   } else if (job.part == kParityPart) {
@@ -530,7 +531,8 @@ void HopSender::write_job(const Job& job, Writer& out) {
     const size_t used = out.size() + kMostEntryBytes + packet->payload.size();
     const size_t room = path_.message_bytes() - std::min(path_.message_bytes(), used);
     write_packet(out, stream.name(), *packet,
-                 stream.is_video() ? EarlierPackets{} : pick_earlier_audio(job.block, room), as_of);
+                 stream.is_video() ? EarlierPackets{} : pick_earlier_audio(job.block, room), as_of,
+                 stream.time_to_root);
   }
 }
 

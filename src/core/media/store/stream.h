@@ -97,6 +97,7 @@ class Stream {
   Number withdrawn_end = 0;       // no newcomer is started on anything before it
   bool passed_up = false;         // this peer takes it to the root: its own, or a child's
   Time relayed_up_at = kLongAgo;  // when a member other than its speaker last uploaded it here
+  Duration time_to_root{};        // of its newest audio. See Entry
   Time last_audible = kLongAgo;
   Time last_talked = kLongAgo;
   Number played_end = 0;  // in a layered base lane, nothing before this is delivered again

@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kShortUnit = 4ms;
 constexpr Number kMaxNumber = Number{1} << 56;
 constexpr uint8_t kMuteAckTag = 0x80;  // no name begins with it
+// Audio has one track and one lane, so those bits of its tag hold its time to the root.
+constexpr Duration kTimeToRootUnit = 100ms;
+constexpr uint8_t kTimeToRootBits = 0b11110;
 
 // Up to a second, in one byte.
 void write_short(Writer& out, Duration duration) {
@@ -18,8 +21,13 @@ void write_short(Writer& out, Duration duration) {
 Duration read_short(Reader& in) { return in.fixed<uint8_t>() * kShortUnit; }
 
 // The kind, track and lane share a byte with what the name introduces.
-void write_tagged_name(Writer& out, EntryType type, const StreamName& stream) {
-  out.fixed(static_cast<uint8_t>(static_cast<int>(type) << kStreamTagBits | stream_tag(stream)));
+void write_tagged_name(Writer& out, EntryType type, const StreamName& stream,
+                       Duration time_to_root = {}) {
+  const int64_t units = (time_to_root + kTimeToRootUnit / 2) / kTimeToRootUnit;
+  const int64_t tag = stream.kind == MediaKind::kAudio
+                          ? std::clamp<int64_t>(2 * units, 0, kTimeToRootBits)
+                          : stream_tag(stream);
+  out.fixed(static_cast<uint8_t>(static_cast<int>(type) << kStreamTagBits | tag));
   out.fixed(stream.speaker);
   out.fixed(stream.run);
 }
@@ -86,12 +94,16 @@ StreamName read_stream_name(Reader& in) {
   return stream;
 }
 
+Duration stated_trip(Duration least_round_trip) {
+  return std::min(least_round_trip / 2, kLongestTrip) / kShortUnit * kShortUnit;
+}
+
 Number read_number(Reader& in) { return in.varint_up_to(kMaxNumber); }
 
 void write_packet(Writer& out, const StreamName& stream, const Packet& packet,
-                  const EarlierPackets& earlier, Time as_of) {
+                  const EarlierPackets& earlier, Time as_of, Duration time_to_root) {
   write_tagged_name(out, earlier.empty() ? EntryType::kPacket : EntryType::kPacketWithEarlier,
-                    stream);
+                    stream, time_to_root);
   out.varint(packet.number);
   if (!earlier.empty()) out.varint(earlier.size());
   for (const Packet& repeated : earlier) {
@@ -128,7 +140,11 @@ Entry read_entry(Reader& in, Time as_of) {
     in.fixed<uint8_t>();
     entry.mute_ack = {in.varint(), read_number(in)};
   }
-  entry.type = read_tagged_name(in.fixed<uint8_t>(), in, entry.stream);
+  const auto tag = in.fixed<uint8_t>();
+  const bool is_audio = static_cast<MediaKind>(tag & 1) == MediaKind::kAudio;
+  const uint8_t time_bits = is_audio ? tag & kTimeToRootBits : 0;
+  entry.time_to_root = time_bits / 2 * kTimeToRootUnit;
+  entry.type = read_tagged_name(tag - time_bits, in, entry.stream);
   const Number number = read_number(in);
   switch (entry.type) {
     case EntryType::kPacketWithEarlier:

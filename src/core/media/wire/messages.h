@@ -67,12 +67,18 @@ struct Entry {
   EarlierPackets earlier;
   Parity parity;
   MuteAck mute_ack;
+  Duration time_to_root{};  // of audio. Members of 0.6.0 judge by it whether speech is late
 };
+
+// What a stated age includes of the hop ahead. Only the receiver can tell how long a datagram
+// really took, so it replaces this part with its own measure. A member of 0.6.0 takes the age as it
+// is.
+Duration stated_trip(Duration least_round_trip);
 
 // Packets carry ages instead of times. The writer and the reader each pass, on their own clock, the
 // moment at which those ages hold.
 void write_packet(Writer& out, const StreamName& stream, const Packet& packet,
-                  const EarlierPackets& earlier, Time as_of);
+                  const EarlierPackets& earlier, Time as_of, Duration time_to_root = {});
 // It belongs to the packet that the caller writes next.
 void write_mute_ack(Writer& out, const MuteAck& mute_ack);
 // The caller appends the symbol.
