@@ -33,7 +33,7 @@ void Status::review() {
   if (state_ == PeerState::kWaiting)
     announce(call_.waits ? PeerState::kDisconnected : PeerState::kJoining);
   late_speech_.review(context_.now, upstream_.fed(), [this](MemberId speaker) {
-    return !is_speech_queued() && tree_.is_far_from(speaker);
+    return !is_speech_queued(speaker) && tree_.is_far_from(speaker);
   });
   note_arrivals();
   note_host();
@@ -46,12 +46,12 @@ bool Status::is_overdue(Time last_had) const {
   return last_had <= context_.now - kDisconnectedAfter;
 }
 
-// On the way from the parent or at the root, where the map may take it for distance. Delay that
-// shows both ways may be a longer route.
-bool Status::is_speech_queued() const {
-  const Contact* parent = links_.find(upstream_.parent());
+// On the last hop or at the root, where the map may take it for distance. Delay that shows both
+// ways may be a longer route.
+bool Status::is_speech_queued(MemberId speaker) const {
+  const Contact* sender = links_.find(upstream_.is_root() ? speaker : upstream_.parent());
   const Contact* root = upstream_.is_root() ? &links_.self() : links_.find(upstream_.root());
-  return (parent != nullptr && parent->queue >= kTellingQueue && !parent->queued_there) ||
+  return (sender != nullptr && sender->queue >= kTellingQueue && !sender->queued_there) ||
          (root != nullptr && 1ms * root->profile.lag_ms >= kTellingQueue);
 }
 

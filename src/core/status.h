@@ -39,7 +39,7 @@ class Status {
   bool begun() const { return begun_; }
 
  private:
-  bool is_speech_queued() const;
+  bool is_speech_queued(MemberId speaker) const;
   bool is_speech_overdue() const;
   void note_arrivals();
   void note_host();

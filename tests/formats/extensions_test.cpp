@@ -138,7 +138,7 @@ TEST(Extensions, OfACardDoNotDisturbTheNextCardInAList) {
   EXPECT_TRUE(in.ok());
 }
 
-const Bytes kLaterExtension{100, 2, 42, 43};
+const Bytes kLaterExtension{0xe8, 0x07, 2, 42, 43};  // number 1,000
 
 TEST(EntryExtensions, AreKeptByAnEarlierReleaseAndCoveredByAnOrdersSignature) {
   control::Entry order{.kind = control::EntryKind::kKick, .number = 3, .name = "bo"};
@@ -167,8 +167,8 @@ TEST(EntryExtensions, SurviveTheErasureOfALinesText) {
 }
 
 TEST(EntryExtensions, ThatAreUnknownCannotMakeAnEntryTooLongToStore) {
-  Bytes large{100, 127};
-  large.resize(2 + 127);
+  Bytes large{0xe8, 0x07, 127};
+  large.resize(3 + 127);
   control::Entry line{.kind = control::EntryKind::kChat, .text = "hello"};
   line.unknown_extensions = {large};
   EXPECT_FALSE(control::decode(control::encode(line)));
