@@ -4,7 +4,7 @@
 
 **How it showed.** One reopening waited for "an unknown guest" besides the three members that the test expected. Another never began by itself.
 
-**Cause.** A server files its [notes of who hosted last](../who-hosted-last.md) in `/dev/shm`, under its key. Every test that unpacks the same archive has the same key and the same call, so to the product they were one server. If a test in which a stranger hosts had run just before, or ran alongside, the reopening rightly waited for that stranger. The result depended on the order of the tests, and not on the machine's uptime, which we first suspected. Running those two tests in a row shows it every time.
+**Cause.** A server files its [notes of who hosted last](../who-hosted-last.md) in `/dev/shm`, under its key. Every test that unpacks the same archive has the same key and the same call, so to the product they were one server. If a test in which a stranger hosts had run just before, or ran alongside, the reopening rightly waited for that stranger. The result depended on the order of the tests, and not on the machine's uptime, which we first suspected. Running the stranger's test first shows the one failure every time, and running it alongside showed the other in one run of four.
 
 **Fix.** The fixture `call` gives each test its own folder in memory, as systemd does for a service. The product is unchanged.
 

@@ -182,6 +182,7 @@ void CallObserver::started(Time now, NodeId node, Disk disk) {
   member.departed = member.kicked;
   member.has_log &= disk != Disk::kEmpty;
   member.lost_disk |= disk != Disk::kIntact;
+  member.lacks_its_folder |= disk != Disk::kIntact;
   parts.call.network.on_started(node);
   parts.log.on_started(node, disk);
   parts.chair.on_started(node);
@@ -323,6 +324,7 @@ void CallObserver::on_event(Time now, NodeId node, const Event& event) {
   if (const auto* changed = std::get_if<StateChanged>(&event)) parts.on_state(node, changed->state);
   if (const auto* host = std::get_if<HostChanged>(&event)) {
     parts.call.members[node].named_host = parts.call.node_named(host->name);
+    parts.call.members[node].lacks_its_folder &= !parts.call.has_host(node);
     parts.hostless.on_host_named(node);
   }
   if (const auto* began = std::get_if<HistoryBegan>(&event))

@@ -113,6 +113,34 @@ TEST_F(AnEmptyServer, RanksABackdatedPromotionBelowItsSigners) {
       come(kPuppet, {promotion(kJunior, kPuppet, 1), promotion(kOwner, kJunior, 20)}, kSenior)));
 }
 
+// The backup has a promotion of the junior, and then that member's demotion.
+class ARestoredServer : public AnEmptyServer {
+ protected:
+  void SetUp() override {
+    Member& owner = come(kOwner);
+    Change promote = Change::promote(id_of(kJunior));
+    promote.endorsement = promotion(kOwner, kJunior, 20);
+    Change demote = Change::demote(id_of(kJunior));
+    demote.endorsement = endorse(bed.suite, key_of(kOwner), record, demote, 1);
+    ASSERT_TRUE(owner.create());
+    ASSERT_TRUE(owner.say("up", {Change::admit(id_of(kJunior)), promote}));
+    ASSERT_TRUE(owner.say("down", {demote}));
+    owner.is_up = false;
+    bed.server().config().restore = true;
+    bed.restart();
+  }
+};
+
+TEST_F(ARestoredServer, BelievesNoPromotionThatItKnowsToHaveEnded) {
+  Member& former = junior();
+  EXPECT_FALSE(former.win(Purpose::kReopen));
+  EXPECT_EQ(former.client.refusal(), Refusal::kMayNotReopen);
+}
+
+TEST_F(ARestoredServer, BelievesAPromotionThatCameAfterItsBackup) {
+  EXPECT_TRUE(come(kJunior, {promotion(kOwner, kJunior, 30)}).win(Purpose::kReopen));
+}
+
 TEST_F(AnEmptyServer, TakesTheLongestProofInOneDatagram) {
   std::vector<Endorsement> chain;
   for (uint8_t link = 18; link > 10; --link) {

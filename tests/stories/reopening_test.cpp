@@ -295,7 +295,7 @@ TEST(AModeratorWithAnEmptyFolder, ReopensFromTheBackupAndWhatGuestsHold) {
   suffer(call, Loss::kRestored);
   for (const char* name : {"ada", "cy"}) call.restart(name);
   EXPECT_EQ(call.await(call.submit("cy", forced_reopening()), 15s), Answer::kRefused);
-  reopen_when_told(call, "ada");
+  reopen_without(call, "ada", {"ada", "cy"});  // their lost folders may have held more
   EXPECT_THAT(call.chats("ada"), ElementsAre("backed up", "carried"));
 }
 

@@ -88,23 +88,24 @@ def _generations_rise(peer: Peer) -> Iterator[str]:
             yield f"{peer} went from generation {earlier} to {later}"
 
 
-def _indexes_of(event: Event) -> Iterator[int]:
+def _spans_of(event: Event) -> Iterator[tuple[int, int]]:
+    """The first and last index that it stands for. A reopening skips too many to list."""
     if event["event"] == "applied":
-        yield event["index"]
+        yield event["index"], event["index"]
     elif event["event"] == "forgotten":
-        yield from range(event["first"], event["last"] + 1)
+        yield event["first"], event["last"]
 
 
 def _no_index_skipped(peer: Peer) -> Iterator[str]:
     highest = 0
     for run in peer.runs:
-        indexes = [index for event in run.events for index in _indexes_of(event)]
-        for earlier, later in zip(indexes, indexes[1:]):
+        spans = [span for event in run.events for span in _spans_of(event)]
+        for (_, earlier), (later, _) in zip(spans, spans[1:]):
             if later != earlier + 1:
                 yield f"{peer} applied index {later} after {earlier}"
-        if run.had_state and highest and indexes and indexes[0] > highest + 1:
-            yield f"{peer} stopped at index {highest} and came back at {indexes[0]}"
-        highest = max([highest, *indexes])
+        if run.had_state and highest and spans and spans[0][0] > highest + 1:
+            yield f"{peer} stopped at index {highest} and came back at {spans[0][0]}"
+        highest = max([highest, *(last for _, last in spans)])
 
 
 def _same_order(peer: Peer, log: Log) -> Iterator[str]:

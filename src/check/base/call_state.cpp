@@ -138,7 +138,7 @@ bool CallState::has_host(NodeId node) const {
 }
 
 // A moderator who hosts, and reaches all members, must reopen unasked after a short outage. The
-// server first awaits receipts.
+// server first awaits receipts. An old or empty folder cannot answer for the one that was lost.
 bool CallState::needs_moderator_to_reopen() const {
   constexpr Duration kReceiptsWithin = 4s;
   if (!awaits_reopening) return false;
@@ -148,7 +148,8 @@ bool CallState::needs_moderator_to_reopen() const {
     return true;
   for (NodeId node = 0; node < nodes(); ++node) {
     const Member& member = members[node];
-    const bool answers = member.awake() && member.joined && has_path(last_host, node);
+    const bool answers =
+        member.awake() && member.joined && !member.lacks_its_folder && has_path(last_host, node);
     if (!member.departed && !answers) return true;
   }
   return false;

@@ -37,9 +37,10 @@ struct Member : MemberTruth {
   bool promoted = false;
   bool shunned = false;  // its kick waits, and was given by someone who has no working host
   Time shunned_until = kLongAgo;
-  bool outside = false;    // a stranger whom the door keeps out
-  bool lost = false;       // with its machine
-  bool lost_disk = false;  // it has ever started from an old or empty one
+  bool outside = false;           // a stranger whom the door keeps out
+  bool lost = false;              // with its machine
+  bool lost_disk = false;         // it has ever started from an old or empty one
+  bool lacks_its_folder = false;  // and has named no host since
   bool may_vote = false;
   bool has_log = false;       // it has applied an event since its disk was last empty
   bool joined = false;        // it has had a place in the tree, in this run

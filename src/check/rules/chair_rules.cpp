@@ -11,6 +11,12 @@ namespace {
 // For a member to get the door's new code, and leave its old room at the rendezvous.
 constexpr Duration kTimeToMove = 2s;
 
+// A member that missed a reopening may be told of its skip within a longer gap.
+bool has_skipped_indexes(const Forgotten& gap) {
+  constexpr uint64_t kFewestSkipped = 1'000'000;
+  return gap.by_reopening || gap.last - gap.first >= kFewestSkipped;
+}
+
 }  // namespace
 
 void ChairRules::on_started(NodeId node) {
@@ -40,7 +46,8 @@ void ChairRules::on_event(NodeId node, const Event& event) {
   NodeState& state = nodes_[node];
   if (const auto* applied = std::get_if<Applied>(&event)) {
     on_applied(node, *applied);
-  } else if (const auto* skip = std::get_if<Forgotten>(&event); skip && skip->by_reopening) {
+  } else if (const auto* skip = std::get_if<Forgotten>(&event);
+             skip && has_skipped_indexes(*skip)) {
     state.last_index = skip->last;
     followed_ = std::max(followed_, skip->last);
   } else if (const auto* gone = std::get_if<Forgotten>(&event)) {

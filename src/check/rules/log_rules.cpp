@@ -187,8 +187,9 @@ void LogRules::on_forgotten(NodeId node, const Forgotten& forgotten) {
   for (const auto& [index, entry] : log_) {
     if (index <= forgotten.last) obey(node, entry);
   }
-  for (uint64_t index = forgotten.first; index <= forgotten.last; ++index)
-    check_sequence(node, index);
+  check_sequence(node, forgotten.first);
+  state.last_index = forgotten.last;
+  state.highest_index = std::max(forgotten.last, state.highest_index.value_or(0));
 }
 
 void LogRules::check_sequence(NodeId node, uint64_t index) {

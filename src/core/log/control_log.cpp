@@ -58,8 +58,11 @@ bool ControlLog::route(const Incoming& in, auto& part) {
 
 template <class Body>
 void ControlLog::receive(const Contact& from, Reader& in, auto& part) {
-  const auto body = read_as<Body>(in);
+  auto body = read_as<Body>(in);
   const HistoryId history = in.varint();
+  Decoder decoder{in};
+  if constexpr (requires { Body::after_history(body, decoder); })
+    Body::after_history(body, decoder);
   if (in.ok() && !heeds(history, Body::kType)) return;
   if (!in.ok() || !part.handle(from, body)) in.fail();
   if (role_.leader() && replica_.transport.is_large_call() && !replica_.has_seat(from.id))

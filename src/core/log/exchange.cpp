@@ -87,7 +87,8 @@ void Exchange::on_read_done(Records records) {
 }
 
 bool Exchange::handle(const Contact& from, const SnapshotPart& part) {
-  if (Gathering* gathering = this->gathering()) gathering->on_part(from.id, part);
+  if (Gathering* gathering = this->gathering(); gathering && gathering->on_part(from.id, part))
+    return true;
   const std::optional<StoredSnapshot> snapshot = fetcher_.on_part(from.id, part);
   if (!snapshot) return true;
   if (!applier_.restore(*snapshot)) return false;
@@ -99,6 +100,7 @@ bool Exchange::handle(const Contact& from, const SnapshotPart& part) {
 bool Exchange::handle(const Contact& from, const Canvass& canvass) {
   Holdings holdings = fetch_server_.answer(from.id, canvass);
   holdings.stamp = canvass.stamp;
+  holdings.joined_elsewhere = has_joined_elsewhere(replica_);
   holdings.is_meeting = keeper_election_.knows_no_other_host();
   replica_.post.send(from.id, holdings);
   return true;
@@ -110,14 +112,15 @@ Gathering* Exchange::gathering() {
 }
 
 bool Exchange::handle(const Contact& from, const Holdings& holdings) {
-  if (Gathering* gathering = this->gathering()) gathering->on_holdings(from.id, holdings);
+  if (Gathering* gathering = this->gathering())
+    gathering->on_holdings({from.id, from.boot}, holdings);
   return true;
 }
 
 bool Exchange::handle(const Contact& from, const Salvage& salvage) {
   Gathering* gathering = this->gathering();
   if (!gathering || !gathering->answers().contains(from.id)) return true;
-  if (!well_formed(salvage.entries, 0, gathering->answers().at(from.id).end.term)) return false;
+  if (!well_formed(salvage.entries, 0, gathering->answers().at(from.id).log.end.term)) return false;
   gathering->on_salvage(from.id, salvage);
   return true;
 }

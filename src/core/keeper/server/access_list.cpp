@@ -119,10 +119,18 @@ void AccessList::recall(const Change& change, const CipherSuite& suite, const Re
   }
 }
 
+AccessList::EndorsementId AccessList::id_of(const Endorsement& endorsement,
+                                            const CipherSuite& suite) {
+  return EndorsementId{suite.short_hash(endorsement.moderator, encode(endorsement.nonce))};
+}
+
+bool AccessList::has_used(const Endorsement& endorsement, const CipherSuite& suite) const {
+  return std::ranges::find(used_, id_of(endorsement, suite)) != used_.end();
+}
+
 bool AccessList::use_up(const Endorsement& endorsement, const CipherSuite& suite) {
-  const auto id = EndorsementId{suite.short_hash(endorsement.moderator, encode(endorsement.nonce))};
-  if (std::ranges::find(used_, id) != used_.end()) return false;
-  push_within(used_, id, kMostEndorsements);
+  if (has_used(endorsement, suite)) return false;
+  push_within(used_, id_of(endorsement, suite), kMostEndorsements);
   return true;
 }
 

@@ -44,6 +44,7 @@ class AccessList {
   void apply_unchecked(const Change& change);
   // Marks the endorsement as used. Returns false if it already was.
   bool use_up(const Endorsement& endorsement, const CipherSuite& suite);
+  bool has_used(const Endorsement& endorsement, const CipherSuite& suite) const;
 
   static void fields(auto& self, auto& codec) {
     list(codec, self.people_, kMostPeople);
@@ -86,6 +87,7 @@ class AccessList {
   };
   enum class EndorsementId : uint64_t {};
 
+  static EndorsementId id_of(const Endorsement& endorsement, const CipherSuite& suite);
   Position may_recall_after(MemberId member) const;
   bool needs_endorsement(const Change& change) const;
   bool use_endorsement(const Change& change, const CipherSuite& suite, const RecordId& record);

@@ -53,6 +53,18 @@ bool has_moderators_receipt(const Visitor& visitor) {
   return receipt && receipt->moderator;
 }
 
+// Whether the access list has seen the appointment on which the candidate's title rests, and so
+// knows what has become of it. The owner's never ends.
+bool knows_appointment(const Visitor& visitor, const Record& record, const Ballot& ballot,
+                       const CipherSuite& suite) {
+  const MemberId member = visitor.holder.member;
+  if (!visitor.title || visitor.title->owner == member) return false;
+  if (ballot.authority && member != ballot.authority->deed.founder &&
+      !ballot.authority->promotions.empty())
+    return record.access().has_used(ballot.authority->promotions[0], suite);
+  return record.access().reads_after(member).has_value();
+}
+
 }  // namespace
 
 Elections::Elections(ServerContext& context, Connections& connections, AccessPolicy& policy,
@@ -63,16 +75,19 @@ Elections::Elections(ServerContext& context, Connections& connections, AccessPol
       quotas_(quotas),
       is_returning_(is_returning) {}
 
-bool Elections::may_open(const Visitor& visitor, const Record* record) const {
+bool Elections::may_open(const Visitor& visitor, const Record* record, const Ballot& ballot) const {
   const MemberId member = visitor.holder.member;
   const bool has_log = record && record->has_log();
   const bool is_owned = has_owner(visitor.shown.record);
   if (is_owned && !visitor.title) return false;
   if (has_log && policy_.may_take_back(visitor, *record)) return true;
   // A signed promotion counts only if this server may have lost it, since the access list may hold
-  // a later kick. If a call has no owner and no log here, anyone may open it.
+  // a later kick or demotion. If a call has no owner and no log here, anyone may open it.
   const bool has_forgotten = !has_log || record->log().summary.founding.era != context_.era();
-  const bool is_believed = is_owned ? has_forgotten && visitor.title->is_moderator() : !has_log;
+  const bool is_believed =
+      is_owned ? has_forgotten && visitor.title->is_moderator() &&
+                     !(has_log && knows_appointment(visitor, *record, ballot, context_.suite))
+               : !has_log;
   if (!is_believed && !moderates(visitor, record)) return false;
   // A host that is here with a newer receipt may show that the candidate was kicked.
   const std::optional<Receipt>& receipt = visitor.shown.receipt;
@@ -112,7 +127,7 @@ Refusal Elections::judge(Visitor& visitor, const Record* record, const Ballot& b
     return Refusal::kNotAdmitted;
   }
   if (status == AccessStatus::kForgotten && !opens(ballot.purpose)) return Refusal::kMustReopen;
-  if (opens(ballot.purpose) && !may_open(visitor, record)) return Refusal::kMayNotReopen;
+  if (opens(ballot.purpose) && !may_open(visitor, record, ballot)) return Refusal::kMayNotReopen;
   if (has_vote(record, visitor.holder, ballot.reign)) return Refusal::kNone;
   if (ballot.purpose == Purpose::kReopen && record && awaits_opening(visitor, *record))
     return Refusal::kHostObjects;

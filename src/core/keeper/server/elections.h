@@ -48,7 +48,7 @@ class Elections {
 
   bool awaits_opening(const Visitor& visitor, const Record& record) const;
   Refusal judge(Visitor& visitor, const Record* record, const Ballot& ballot);
-  bool may_open(const Visitor& visitor, const Record* record) const;
+  bool may_open(const Visitor& visitor, const Record* record, const Ballot& ballot) const;
   Verdict verdict_on(const Bid& bid, Visitor& visitor, const Record* record) const;
   // Returns when to look at the bid again, or nothing if it can be decided now.
   std::optional<Time> hold(Contest& contest, const Bid& bid, const Record* record);

@@ -242,6 +242,18 @@ bool CatchUp::replaces_only_leaves(Position from) const {
          start_of(view.history) > start_of(replica_.store.seating().history);
 }
 
+// A backup lacks the deletions that came after it. So its text is left there until a reopening has
+// gathered them.
+bool CatchUp::may_have_been_deleted(const keeper::Entry& read, Position position) const {
+  const keeper::Client& client = replica_.keeper.open();
+  if (client.view().status != keeper::AccessStatus::kForgotten ||
+      client.office() == keeper::Office::kElected || position <= replica_.settled() ||
+      replica_.store.holds({read.term, position}))
+    return false;
+  const std::optional<Entry> entry = decode(read.body);
+  return entry && has_text(entry->kind) && !entry->is_blank;
+}
+
 bool CatchUp::take(const KeeperLink::Reading& reading) {
   LogStore& store = replica_.store;
   if (const auto& snapshot = reading.snapshot; snapshot && holds_no_events(replica_)) {
@@ -263,6 +275,7 @@ bool CatchUp::take(const KeeperLink::Reading& reading) {
     return true;
   }
   for (const keeper::Entry& entry : reading.entries) {
+    if (may_have_been_deleted(entry, position + 1)) return true;
     if (position > store.last() || entry.term < store.term_at(position) || !decode(entry.body))
       return position >= replica_.settled() || entry.term >= store.term_at(position);
     if (!replica_.take({entry.term, ++position}, entry.body)) {

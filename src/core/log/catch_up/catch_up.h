@@ -95,6 +95,7 @@ class CatchUp {
   bool is_keeper_approved();
   bool skip_to(const std::optional<keeper::Snapshot>& given);
   bool replaces_only_leaves(Position from) const;
+  bool may_have_been_deleted(const keeper::Entry& read, Position position) const;
   bool take(const KeeperLink::Reading& reading);
   void note_other_branch(const KeeperLink::Reading& reading);
 

@@ -71,7 +71,8 @@ Reason explain(const Holdup& holdup) {
              "deleted. To join it, use a new state folder with this one's identity. Or `reopen` "
              "the call from this folder, in place of the other branch";
     case Obstacle::kUsurped:
-      return "the call has forked: the rendezvous lost a kick, and the call has gone on without "
+      return "the call has forked: the rendezvous lost a kick or a demotion, and the call has gone "
+             "on without "
              "events of this state folder. Nothing was deleted. A moderator can `reopen` it in "
              "place of the other branch. To join that instead, use a new state folder with this "
              "one's identity";
@@ -94,7 +95,7 @@ Reason explain(const Holdup& holdup) {
           "the reopening waits for " + listed(holdup.absent) +
               ", who may hold events that it would lack. " +
               (holdup.being_kicked.empty()
-                   ? "Ask any who are absent to join, or force"
+                   ? "Ask them to join from the device that they used last, or force"
                    : listed(holdup.being_kicked) + " cannot answer while a kick waits, so force") +
               " `reopen` to go on without those events"};
   }

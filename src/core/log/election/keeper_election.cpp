@@ -15,9 +15,20 @@ constexpr Duration kBetweenTriesInAFork = 30s;
 // A keeper that has lost data may have granted terms that nobody here knows of. No term may be used
 // twice, so a reopening skips at least this many.
 constexpr uint64_t kTermsSkipped = 1000;
+
 // The indexes of lost events may not be used twice either. So a reopening skips a million or more,
-// and one that replaces another skips a million more than that did.
-constexpr uint64_t kIndexesSkippedPerTerm = 1000;
+// and one that replaces another skips a million more than that did. A history may also be lost
+// without a trace, and only the date can then put two of them in order. So the indexes go on from
+// at least the Unix time in microseconds, which grows far faster than any log. The random part is
+// for clocks that are wrong.
+uint64_t indexes_to_skip(Term term, Replica& replica) {
+  constexpr uint64_t kForEachTerm = 1000;
+  constexpr Duration kLatestDate(int64_t{1} << 52);  // JavaScript counts exactly to twice that
+  const uint64_t date = std::clamp(replica.date_for_grants(), {}, kLatestDate) / 1us;
+  const uint64_t last = replica.whole_ledger().last_index();
+  return std::max((term - replica.store.end().term) * kForEachTerm, std::max(date, last) - last) +
+         replica.context.random.below(kForEachTerm * kTermsSkipped);
+}
 
 bool is_at_door(keeper::AccessStatus status) {
   return status == keeper::AccessStatus::kLockedOut || status == keeper::AccessStatus::kMustWait;
@@ -271,9 +282,7 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
                                       : catch_up_.read_after();
   client.stand({purpose, reign, after, turns_.supporters(), replica_.isolation.has_kept_company(),
                 turns_.patience_with_host(), reopening_.examined_history(),
-                keeper::opens(purpose)
-                    ? authority_of(replica_.id(), replica_.whole_ledger(), replica_.context.config)
-                    : std::nullopt,
+                keeper::opens(purpose) ? reopening_.authority() : std::nullopt,
                 replica_.tree.root() == replica_.id() && replica_.tree.root_since() > stood_at_});
   if (purpose != Purpose::kReopen) reopening_.end();
   replica_.context.driver.trace({.kind = TraceKind::kStood, .term = reign.term});
@@ -463,6 +472,11 @@ KeeperElection::Outcome KeeperElection::take_office(const Candidacy& candidacy) 
     wait(obstacle, kBetweenVainTries);
     return {};
   }
+  if (candidacy.purpose == Purpose::kReopen && !moderates(replica_.id(), replica_.whole_ledger())) {
+    reopening_.give_up(explain(Verdict::kNotModerator).text);
+    wait(Obstacle::kKeeperForgot, kBetweenVainTries);
+    return {};
+  }
   // Members may have committed more than the keeper has, unless it was their whole council.
   if (!opens && store.seating_at(base.position).is_kept()) store.truncate(base.position);
   if (!opens && !store.is_kept()) {
@@ -482,13 +496,16 @@ Mandate KeeperElection::begin_reign(const Candidacy& candidacy, const LogEnd& ba
   LogStore& store = replica_.store;
   const keeper::Client& client = replica_.keeper.open();
   const bool opens = keeper::opens(candidacy.purpose);
+  LANTERNHALL_REQUIRE(candidacy.purpose != Purpose::kReopen || reopening_.has_all_or_is_forced());
   store.set_vote(candidacy.reign.term, replica_.id());
   const Duration silence =
       replica_.attendance.has_joined() ? Duration{} : client.view().host_silence;
   if (was_empty)
     boundary_.skip_earlier_events(client.view().servers == 1 ? base.position : client.view().kept);
   const Gathering* gathering = reopening_.gathering();
-  const auto is_meeting = [](const auto& answer) { return answer.second.is_meeting; };
+  const auto is_meeting = [](const auto& answer) {
+    return answer.second.is_fresh && answer.second.log.is_meeting;
+  };
   const Position confirmed =
       store.imported() ? store.last()
                        : std::max({replica_.settled(), std::min(base.position, client.view().kept),
@@ -502,7 +519,7 @@ Mandate KeeperElection::begin_reign(const Candidacy& candidacy, const LogEnd& ba
                   .permit = opens ? replica_.keeper.permit() : store.seating().permit},
       .by_keeper = candidacy.purpose,
       .skipped_indexes = candidacy.purpose == Purpose::kReopen
-                             ? (candidacy.reign.term - store.end().term) * kIndexesSkippedPerTerm
+                             ? indexes_to_skip(candidacy.reign.term, replica_)
                              : 0,
       .is_meeting = gathering && std::ranges::any_of(gathering->answers(), is_meeting),
       .silence = std::min(silence, client.view().uptime)};

@@ -3,6 +3,23 @@
 #include "core/log/replica/access_list.h"
 
 namespace lanternhall::control {
+namespace {
+
+bool is_demotion_in_force(const Warrant& order, const Ledger& ledger) {
+  return order.kind == EntryKind::kDemote && !moderates(order.target, ledger);
+}
+
+bool is_demoted(MemberId member, const Ledger& ledger) {
+  return std::ranges::any_of(ledger.warrants(), [&](const Warrant& order) {
+    return order.target == member && is_demotion_in_force(order, ledger);
+  });
+}
+
+}  // namespace
+
+bool ForkCheck::has_unseated(MemberId member) const {
+  return replica_.has_kicked(member) || is_demoted(member, replica_.whole_ledger());
+}
 
 bool ForkCheck::is_unchecked() const {
   return !is_done_ && !replica_.attendance.has_joined() && replica_.store.is_kept();
@@ -13,7 +30,10 @@ bool ForkCheck::is_pending() const {
   const Ledger& ledger = replica_.whole_ledger();
   if (ledger.is_kicked(replica_.id())) return false;
   return std::ranges::any_of(ledger.roster().all_silenced(),
-                             [&](MemberId one) { return ledger.is_kicked(one); });
+                             [&](MemberId one) { return ledger.is_kicked(one); }) ||
+         std::ranges::any_of(ledger.warrants(), [&](const Warrant& order) {
+           return is_demotion_in_force(order, ledger);
+         });
 }
 
 bool ForkCheck::needs_keeper() const {
@@ -63,9 +83,10 @@ bool ForkCheck::is_run_by_the_kicked() const {
   const bool is_judged = (is_banned || view.status == keeper::AccessStatus::kAdmitted) &&
                          !view.may_take_back && moderates(replica_.id(), ledger);
   const bool was_reopened = view.history > replica_.store.seating_at(replica_.settled()).history;
-  if (is_banned)
-    return !is_judged && !ledger.is_kicked(replica_.id()) && replica_.has_kicked(view.kicker);
+  if (is_banned) return !is_judged && !ledger.is_kicked(replica_.id()) && has_unseated(view.kicker);
   if (was_reopened && ledger.is_kicked(view.founder)) return !is_judged;
+  // A receipt shows no demotion, so the keeper has not judged that.
+  if (was_reopened && is_demoted(view.founder, ledger)) return true;
   if (was_reopened && moderates(view.founder, ledger)) return false;
   // A moderator may have lifted the ban in a part that was not read.
   if (!catch_up_.other_branch().is_whole && (is_judged || was_reopened)) return false;

@@ -10,12 +10,14 @@ namespace lanternhall::control {
 // exists only because the keeper lost a kick, the member holds out: it keeps its events and waits
 // until a moderator takes the call back. So a log that has a kick is compared with the keeper's
 // before any member's refusal is believed. A log that ends in leaves is compared too, because
-// losing only those is no fork.
+// losing only those is no fork. The demotion of whoever reopened the call counts as a kick.
 class ForkCheck {
  public:
   ForkCheck(Replica& replica, CatchUp& catch_up) : replica_(replica), catch_up_(catch_up) {}
 
-  // This log has a kick, and has not yet been compared with the keeper's.
+  // This log has kicked that member, or has demoted it and not promoted it again.
+  bool has_unseated(MemberId member) const;
+  // This log has a kick or a demotion, and has not yet been compared with the keeper's.
   bool is_pending() const;
   // Whether that member's word must wait for the comparison, since this log has kicked it.
   bool doubts(MemberId member) const;

@@ -1,5 +1,7 @@
 #include "core/log/recovery/gathering.h"
 
+#include <functional>
+
 #include "core/log/replica/access_list.h"
 
 namespace lanternhall::control {
@@ -8,11 +10,6 @@ namespace {
 constexpr Duration kAskAgainAfter = 200ms;
 // A program that has just started needs this long to meet those who are there.
 constexpr Duration kMetWithin = 2s;
-
-Canvass canvass_by(Replica& replica) {
-  return {replica.stamp(),
-          promotions_of(replica.id(), replica.whole_ledger(), *replica.context.config.suite)};
-}
 
 // Whether the log behind a snapshot has an entry that `holder` knows to be committed. It then has
 // all before it too.
@@ -31,112 +28,245 @@ bool has_entry(const Summary& summary, const Ledger& ledger, Position position,
 
 }  // namespace
 
+bool has_joined_elsewhere(Replica& replica) {
+  const auto is_elsewhere = [&](const Ledger& ledger) {
+    const Device* own = ledger.device(replica.id());
+    return own && own->boot != replica.run().boot && !replica.store.tenants().include(own->boot);
+  };
+  return replica.whole_ledger().present(replica.run())
+             ? is_elsewhere(ledger_through(replica.settled(), replica))
+             : is_elsewhere(replica.whole_ledger());
+}
+
+void Gathering::begin_round() {
+  step_ = Step::kCanvassing;
+  began_ = replica_.now();
+  due_ = kLongAgo;
+  sources_.clear();
+  for (auto& [member, answer] : answers_) answer.is_fresh = false;
+}
+
 bool Gathering::canvass(Alarm& alarm) {
-  if (has_canvassed_) return true;
+  if (step_ != Step::kCanvassing) return true;
   const Time now = replica_.now();
   bool awaits_any = now < replica_.started + kMetWithin;
   for (const Contact& contact : replica_.transport.contacts()) {
-    if (answers_.contains(contact.id)) continue;
+    const auto answer = answers_.find(contact.id);
+    if (answer != answers_.end() && answer->second.is_fresh) continue;
     awaits_any |=
         now - std::max(contact.last_heard, began_ - kIdlePatience + kPatience) < kIdlePatience;
-    if (now >= due_) replica_.post.send(contact.id, canvass_by(replica_));
+    if (now < due_) continue;
+    replica_.post.send(contact.id,
+                       Canvass{replica_.stamp(), promotions_of(replica_.id(), draft_.ledger(),
+                                                               *replica_.context.config.suite)});
   }
   if (now >= due_) {
     replica_.transport.seek_members();
     due_ = now + kAskAgainAfter;
   }
   alarm.no_later_than(due_);
-  has_canvassed_ = !awaits_any || now - began_ >= kHostIsGoneAfter;
-  return has_canvassed_;
+  if (awaits_any && now - began_ < kHostIsGoneAfter) return false;
+  step_ = Step::kPlanning;
+  return true;
 }
 
-void Gathering::on_holdings(MemberId from, const Holdings& holdings) {
-  if (!has_canvassed_ && replica_.time_of(holdings.stamp) >= began_) answers_[from] = holdings;
+void Gathering::on_holdings(const RunId& from, const Holdings& holdings) {
+  if (step_ != Step::kCanvassing || replica_.time_of(holdings.stamp) < began_) return;
+  Answer& answer = answers_[from.member];
+  // An answer from an emptier folder of that member does not undo what the other one has said.
+  if (holdings.end.position < answer.log.settled) return;
+  answer = {holdings, from.boot, true, answer.is_exhausted && holdings.end == answer.log.end};
 }
 
-bool Gathering::fits(const Holdings& holdings) const {
+bool Gathering::take_backup() {
+  const LogStore& store = replica_.store;
+  const Position settled = replica_.settled();
+  std::deque<KeeperLink::Reading> stretches = replica_.keeper.before_gaps();
+  stretches.push_back(replica_.keeper.reading());
+  const keeper::View& view = replica_.keeper.open().view();
+  Backup backup{{.history = view.history, .lineage = store.lineage()}};
+  Holdings& log = backup.log;
+  log.lineage.truncate(settled);
+  for (KeeperLink::Reading& stretch : stretches) {
+    if (stretch.snapshot) {
+      StoredSnapshot snapshot{stretch.after, std::move(stretch.snapshot->bytes)};
+      if (!Ledger(replica_.transport).restore(snapshot)) return false;
+      log.lineage = Summary::of(snapshot.bytes).lineage;
+      log.end = {stretch.snapshot->covers.term, stretch.after};
+      log.settled = stretch.after;
+      if (backup.pieces.entries.empty() && backup.pieces.snapshots.empty())
+        log.last_gap = stretch.after;
+      backup.pieces.snapshots[stretch.after] = std::move(snapshot);
+    }
+    Position position = stretch.after;
+    for (keeper::Entry& read : stretch.entries) {
+      const std::optional<Entry> entry = decode(read.body);
+      if (!entry || (++position <= settled && !agrees_with(store, position, read))) return false;
+      if (entry->kind == EntryKind::kCouncil && position > settled)
+        log.lineage.note(position, entry->seating.tag);
+      log.end = {read.term, position};
+      backup.pieces.entries[position] = std::move(read);
+    }
+  }
+  if (!fits_own_log(log)) return false;
+  log.settled = std::max(log.settled, std::min(view.kept, log.end.position));
+  backup_ = std::move(backup);
+  replica_.keeper.take_reading();
+  return true;
+}
+
+bool Gathering::fits_own_log(const Holdings& holdings) const {
   const Position shared = std::min(replica_.settled(), holdings.end.position);
   return !replica_.store.differs(shared, holdings.lineage.tag_at(shared));
 }
 
-bool Gathering::holds_other_branch(MemberId member) const {
-  const auto answer = answers_.find(member);
-  return answer != answers_.end() && !fits(answer->second) &&
-         start_of(answer->second.history) >= start_of(replica_.store.seating().history);
+bool Gathering::fits_draft(const Holdings& holdings) const {
+  const Position shared = std::min(committed_, holdings.end.position);
+  return fits_own_log(holdings) &&
+         !newest_.lineage.differs(shared, holdings.lineage.tag_at(shared));
 }
 
-bool Gathering::has_all_of(MemberId member) const {
+bool Gathering::holds_other_branch(MemberId member) const {
   const auto answer = answers_.find(member);
-  return answer != answers_.end() && fits(answer->second) &&
-         answer->second.end <= replica_.store.end();
+  return answer != answers_.end() && !fits_draft(answer->second.log) &&
+         start_of(answer->second.log.history) >= start_of(draft_.ledger().seating().history);
+}
+
+bool Gathering::has_more(MemberId member) const {
+  const auto found = answers_.find(member);
+  if (found == answers_.end()) return false;
+  const auto& [log, run, is_fresh, is_exhausted] = found->second;
+  const LogEnd end = draft_.end();
+  return !is_exhausted || (fits_draft(log) && (log.end > end || log.settled > end.position));
+}
+
+bool Gathering::is_from_folder_of(const Device& device, const Answer& answer) const {
+  const Holdings& log = answer.log;
+  const Position join = device.incarnation;
+  // The very run that joined may have yet to be sent its join. But one that names nothing, though
+  // its join was committed, may just not take this peer for a moderator.
+  if (answer.run == device.boot && (log.end.position > 0 || join > committed_)) return true;
+  return !log.joined_elsewhere && log.end.position >= join &&
+         !newest_.lineage.differs(join, log.lineage.tag_at(join));
+}
+
+// A host that had been replaced may have written a later join, which then counts for nothing.
+bool Gathering::has_heard_last_folder_of(const Device& device) const {
+  const MemberId id = device.member.id;
+  const auto found = answers_.find(id);
+  if (id != replica_.id() && found == answers_.end()) return false;
+  Answer answer =
+      id == replica_.id() ? Answer{replica_.holdings(), replica_.run().boot} : found->second;
+  if (id == replica_.id()) answer.log.joined_elsewhere = has_joined_elsewhere(replica_);
+  const Device* committed = draft_.committed_ledger().device(id);
+  return is_from_folder_of(device, answer) && (!committed || is_from_folder_of(*committed, answer));
 }
 
 bool Gathering::has_found_later_branch() const {
   return std::ranges::any_of(answers_, [this](const auto& answer) {
-    return start_of(answer.second.history) > start_of(replica_.store.seating().history) &&
-           !fits(answer.second);
+    const Holdings& log = answer.second.log;
+    return answer.second.is_fresh && !fits_own_log(log) &&
+           start_of(log.history) > start_of(replica_.store.seating().history);
   });
 }
 
-bool Gathering::is_worth_collecting() const {
-  return has_plan_ || std::ranges::any_of(answers_, [this](const auto& answer) {
-           return answer.second.end > replica_.store.end() && fits(answer.second);
-         });
+Position Gathering::shared(const Holdings& log) const {
+  const Position end = newest_.end.position;
+  const TermTag last = log.lineage.tag_at(log.end.position);
+  if (last != TermTag::kUnknown
+          ? log.end.position <= end && last == newest_.lineage.tag_at(log.end.position)
+          : log.end == newest_.end && log.history == newest_.history)
+    return log.end.position;
+  const TermTag tag = newest_.lineage.tag_at(log.settled);
+  const bool agrees = tag == TermTag::kUnknown ? log.history == newest_.history
+                                               : tag == log.lineage.tag_at(log.settled);
+  return agrees && log.settled <= end ? log.settled : 0;
+}
+
+// An imported log takes nothing from others, since no tags tell apart the branches that release 0.3
+// left.
+void Gathering::choose_newest(const Holdings& own) {
+  const Holdings before = std::exchange(newest_, own);
+  holder_of_newest_ = kNobody;
+  const auto consider = [&](MemberId holder, const Holdings& log) {
+    if (replica_.leader.is_self() || replica_.store.imported() || log.end <= newest_.end ||
+        log.end.position < own.settled || !fits_own_log(log))
+      return;
+    newest_ = log;
+    holder_of_newest_ = holder;
+  };
+  if (backup_) consider(kKeeperId, backup_->log);
+  for (const auto& [member, answer] : answers_) consider(member, answer.log);
+  if (before.end == newest_.end && shared(before) == before.end.position) return;
+  // What was fetched for another log stays only as far as this one shares it.
+  const Position keep = std::max(shared(before), replica_.store.oldest());
+  draft_.cut(keep);
+  for (auto& [member, answer] : answers_)
+    answer.is_exhausted &= !answer.is_fresh && answer.log.settled <= keep;
+}
+
+// The newest log may begin after the uncommitted entries of this one, or after the backup.
+void Gathering::take_what_is_at_hand(const Holdings& own) {
+  const LogStore& store = replica_.store;
+  Salvaged& pieces = draft_.pieces;
+  for (Position at = own.settled + 1; holder_of_newest_ != kNobody && at <= shared(own); ++at) {
+    const ByteView body = store.body_at(at);
+    pieces.entries.try_emplace(at, keeper::Entry{store.term_at(at), {body.begin(), body.end()}});
+  }
+  if (!backup_) return;
+  const Position through = shared(backup_->log);
+  const auto& [entries, snapshots] = backup_->pieces;
+  // The last committed entry is left for the newest log's holder to give: see is_wanted().
+  if (through > own.settled)
+    pieces.entries.insert(entries.upper_bound(own.settled), entries.upper_bound(through));
+  pieces.snapshots.insert(snapshots.begin(), snapshots.upper_bound(through));
+  committed_ = std::max(committed_, std::min(backup_->log.settled, through));
 }
 
 void Gathering::plan() {
   const Holdings own = replica_.holdings();
-  const Holdings* newest = &own;
-  newest_ = kNobody;
-  for (const auto& [member, holdings] : answers_) {
-    if (replica_.leader.is_self() || holdings.end <= newest->end ||
-        holdings.end.position < own.settled || !fits(holdings))
-      continue;
-    newest = &holdings;
-    newest_ = member;
-  }
-  end_ = newest->end.position;
-  // How far a log is known to be part of the newest.
-  const auto shared = [&](const Holdings& log) -> Position {
-    const TermTag last = log.lineage.tag_at(log.end.position);
-    if (&log == newest || (last != TermTag::kUnknown && log.end.position <= end_ &&
-                           last == newest->lineage.tag_at(log.end.position)))
-      return log.end.position;
-    const TermTag tag = newest->lineage.tag_at(log.settled);
-    const bool agrees = tag == TermTag::kUnknown ? log.history == newest->history
-                                                 : tag == log.lineage.tag_at(log.settled);
-    return agrees && log.settled <= end_ ? log.settled : 0;
-  };
+  planned_for_ = {own.end, own.settled};
+  choose_newest(own);
   committed_ = own.settled;
+  take_what_is_at_hand(own);
   sources_.clear();
-  for (const auto& [member, holdings] : answers_) {
-    const std::vector<Source> more = sources_in(member, holdings, shared(holdings));
-    if (more.empty()) continue;
-    committed_ = std::max(committed_, holdings.settled);
-    sources_.insert(member == newest_ ? sources_.end() : sources_.begin(), more.begin(),
+  passed_over_.clear();
+  std::vector<Source> doubted;
+  for (const auto& [member, answer] : answers_) {
+    const Holdings& log = answer.log;
+    const Position through = replica_.store.imported() ? 0 : shared(log);
+    committed_ = std::max(committed_, std::min(log.settled, through));
+    if (answer.is_exhausted) continue;
+    const std::vector<Source> more = sources_in(member, answer, through);
+    sources_.insert(member == holder_of_newest_ ? sources_.end() : sources_.begin(), more.begin(),
                     more.end());
-  }
-  for (const auto& [member, holdings] : answers_) {
-    if (holdings.history >= newest->history || shared(holdings) > 0 ||
-        newest->lineage.tag_at(holdings.settled) != TermTag::kUnknown)
+    if (log.history >= newest_.history || through > 0 || replica_.store.imported() ||
+        newest_.lineage.tag_at(log.settled) != TermTag::kUnknown)
       continue;
-    for (Source source : sources_in(member, holdings, std::min(holdings.settled, end_))) {
+    for (Source source : sources_in(member, answer, std::min(log.settled, newest_.end.position))) {
       source.is_doubted = true;
-      sources_.insert(sources_.begin(), source);
+      doubted.insert(doubted.begin(), source);
     }
   }
-  replica_.commit_through(std::max(own.settled, std::min(committed_, shared(own))));
-  replica_.older_entries.salvaged = {};
+  sources_.insert(sources_.begin(), doubted.begin(), doubted.end());
+  // Those that cannot be asked come last, when the others may have given all that they hold.
+  std::stable_partition(sources_.begin(), sources_.end(), std::mem_fn(&Source::is_out_of_reach));
   progress_at_ = due_ = replica_.now();
 }
 
-std::vector<Gathering::Source> Gathering::sources_in(MemberId member, const Holdings& log,
+std::vector<Gathering::Source> Gathering::sources_in(MemberId member, const Answer& answer,
                                                      Position shared) {
+  const Holdings& log = answer.log;
   std::vector<Source> sources;
-  const auto add = [&](Position after, Position through, Position snapshot) {
-    const Stretch held{std::max(after, log.oldest), std::min(through, shared)};
-    if (held.after < held.through)
-      sources.push_back({member, held, snapshot, held.after == 0 && log.last_gap > 0});
+  const auto add = [&](Position after, Position end, Position snapshot) {
+    const Position through = std::min(end, shared);
+    if (const Stretch withheld{after, std::min(through, log.oldest)};
+        withheld.after < withheld.through)
+      sources.push_back({.member = member, .held = withheld, .is_out_of_reach = true});
+    if (const Stretch held{std::max(after, log.oldest), through}; held.after < held.through) {
+      sources.push_back(
+          {member, held, snapshot, held.after == 0 && log.last_gap > 0, false, !answer.is_fresh});
+    }
   };
   Position after = 0;
   Position next = 0;
@@ -149,32 +279,37 @@ std::vector<Gathering::Source> Gathering::sources_in(MemberId member, const Hold
   return sources;
 }
 
+// The last committed entry is asked for too, since logs of earlier releases have no tags.
+bool Gathering::is_wanted(Position position, Position stored) const {
+  // A peer with no log begins where the backup lets it.
+  const Position oldest =
+      replica_.store.last() == 0 && backup_ ? backup_->log.last_gap : replica_.store.oldest();
+  if (draft_.has_entry(position)) return false;
+  if (position <= oldest) return position >= stored;
+  if (position == replica_.settled() && holder_of_newest_ == kKeeperId) return false;
+  return position >= replica_.settled() && holder_of_newest_ != kNobody;
+}
+
 // The next fetch from this source, if any. It first narrows the source's range to exclude the
 // entries that are already here.
 std::optional<Fetch> Gathering::question_for(Source& source, Position stored) const {
-  const Salvaged& salvaged = replica_.older_entries.salvaged;
-  const Position oldest = replica_.store.oldest();
-  // The last committed entry is asked for too, since logs of earlier releases have no tags.
-  const auto is_wanted = [&](Position position) {
+  const auto lacks = [&](Position position) {
     if (given_.entries.contains(position)) return false;
     // Any later entry may be the one that proves the earlier ones to be of this branch.
-    if (source.is_doubted && !given_.entries.empty()) return true;
-    const bool is_newer = position > oldest && position >= replica_.settled();
-    return !salvaged.entries.contains(position) &&
-           (is_newer ? newest_ != kNobody : position <= oldest && position >= stored);
+    return (source.is_doubted && !given_.entries.empty()) || is_wanted(position, stored);
   };
   Fetch fetch{.purpose = Fetch::Purpose::kSalvageSnapshot, .snapshot = source.snapshot};
-  const bool follows_gap = source.held.after > 0 && is_wanted(source.held.after);
-  if (follows_gap && source.snapshot != 0 && !salvaged.snapshots.contains(source.snapshot)) {
+  const bool follows_gap = source.held.after > 0 && lacks(source.held.after);
+  if (follows_gap && source.snapshot != 0 && !draft_.has_snapshot(source.snapshot)) {
     const auto lacking = std::ranges::find_if(parts_, &Bytes::empty);
     fetch.wanted.push_back({static_cast<Position>(lacking - parts_.begin()), kMostSnapshotParts});
     return fetch;
   }
   source.snapshot = 0;
   Stretch& held = source.held;
-  while (held.after < held.through && !is_wanted(held.after + 1)) ++held.after;
+  while (held.after < held.through && !lacks(held.after + 1)) ++held.after;
   Stretch hole{held.after, held.after};
-  while (hole.through < held.through && is_wanted(hole.through + 1)) ++hole.through;
+  while (hole.through < held.through && lacks(hole.through + 1)) ++hole.through;
   if (hole.through == hole.after) return std::nullopt;
   fetch.purpose = Fetch::Purpose::kSalvage;
   fetch.wanted.push_back(hole);
@@ -203,19 +338,21 @@ void Gathering::on_salvage(MemberId from, const Salvage& salvage) {
   on_answer(salvage.answer, entries.size() > before);
 }
 
-void Gathering::on_part(MemberId from, const SnapshotPart& part) {
-  if (!is_asked(from) || part.covers != sources_.back().snapshot || part.bytes.empty()) return;
+bool Gathering::on_part(MemberId from, const SnapshotPart& part) {
+  if (!is_asked(from) || part.covers != sources_.back().snapshot || part.bytes.empty())
+    return false;
   parts_.resize(part.parts);
   Bytes& kept = parts_[part.number];
   on_answer(part.answer, kept.empty());
   kept.assign(part.bytes.begin(), part.bytes.end());
-  if (std::ranges::any_of(parts_, &Bytes::empty)) return;
+  if (std::ranges::any_of(parts_, &Bytes::empty)) return true;
   StoredSnapshot snapshot{part.covers};
   for (const Bytes& bytes : parts_)
     snapshot.bytes.insert(snapshot.bytes.end(), bytes.begin(), bytes.end());
   sources_.back().snapshot = 0;
   if (Ledger(replica_.transport).restore(snapshot))
     given_.snapshots[part.covers] = std::move(snapshot);
+  return true;
 }
 
 void Gathering::on_answer(const InAnswer& answer, bool of_use) {
@@ -237,12 +374,13 @@ Position Gathering::corroborated() const {
     const Summary summary = Summary::of(snapshot.bytes);
     for (const auto& [position, held] : given_.entries) {
       if (position > through &&
-          has_entry(summary, ledger, position, held, holder, answers_.at(holder).history))
+          has_entry(summary, ledger, position, held, holder, answers_.at(holder).log.history))
         through = position;
     }
   };
   for (const auto& [covers, start] : replica_.snapshots.starts()) consult(*start);
   for (const auto& [covers, start] : replica_.older_entries.salvaged.snapshots) consult(start);
+  for (const auto& [covers, start] : draft_.pieces.snapshots) consult(start);
   return through;
 }
 
@@ -252,39 +390,80 @@ void Gathering::finish_with(const Source& source) {
     given_.entries.erase(given_.entries.upper_bound(through), given_.entries.end());
     given_.snapshots.erase(given_.snapshots.upper_bound(through), given_.snapshots.end());
   }
-  Salvaged& salvaged = replica_.older_entries.salvaged;
+  Salvaged& salvaged = draft_.pieces;
   Salvaged given = std::exchange(given_, {});
   salvaged.snapshots.merge(given.snapshots);
   source.is_beginning ? salvaged.add_beginning(std::move(given.entries))
                       : salvaged.entries.merge(given.entries);
 }
 
-bool Gathering::collect(Position stored, Alarm& alarm) {
+bool Gathering::ask_sources(Position stored, Alarm& alarm) {
   const Time now = replica_.now();
-  if (!std::exchange(has_plan_, true)) plan();
   for (; !sources_.empty(); sources_.pop_back()) {
-    const MemberId source = sources_.back().member;
+    Source& source = sources_.back();
     if (now >= due_) {
-      std::optional<Fetch> fetch = question_for(sources_.back(), stored);
-      if (!fetch || now - progress_at_ >= kHostIsGoneAfter) {
+      std::optional<Fetch> fetch = question_for(source, stored);
+      const bool has_stalled = now - progress_at_ >= kHostIsGoneAfter;
+      if (has_stalled) {
+        for (Source& other : sources_) other.is_out_of_reach |= other.member == source.member;
+      }
+      if (!fetch || source.is_out_of_reach) {
+        if (fetch) passed_over_.insert(source.member);
         progress_at_ = now;
         parts_.clear();
-        finish_with(sources_.back());
+        finish_with(source);
         continue;
       }
       // The number differs from those of the fetcher's questions, and from those of any earlier
       // gathering.
       fetch->question = question_ = std::max<uint64_t>(question_ + 1, replica_.stamp().count());
       fetch->datagrams = kMostDatagramsInAnAnswer;
-      replica_.post.send(source, *fetch);
+      replica_.post.send(source.member, *fetch);
       has_progressed_ = false;
-      due_ = now + std::max(kAskAgainAfter, replica_.post.timeout(source));
+      due_ = now + std::max(kAskAgainAfter, replica_.post.timeout(source.member));
     }
     alarm.no_later_than(due_);
     return false;
   }
-  alarm.no_later_than(now + kAskAgainAfter);
-  return extend_log();
+  return true;
+}
+
+bool Gathering::collect(Position stored, Alarm& alarm) {
+  while (step_ < Step::kCollected) {
+    if (std::exchange(step_, Step::kCollecting) == Step::kPlanning) plan();
+    if (!ask_sources(stored, alarm)) return false;
+    step_ = Step::kPlanning;
+    // Members may have sent this peer more of the log in the usual way meanwhile.
+    if (planned_for_ != std::pair(replica_.store.end(), replica_.settled())) continue;
+    if (holder_of_newest_ == kNobody) {
+      draft_.keep_own_log(committed_);
+    } else if (!draft_.assemble(newest_.end.position, committed_)) {
+      holder_of_newest_ == kKeeperId ? backup_.reset() : void(answers_.erase(holder_of_newest_));
+      newest_ = {};
+      continue;
+    }
+    for (auto& [member, answer] : answers_) answer.is_exhausted = !passed_over_.contains(member);
+    step_ = Step::kCollected;
+  }
+  return true;
+}
+
+bool Gathering::write(Alarm& alarm) {
+  step_ = Step::kWriting;
+  if (draft_.write(committed_)) return true;
+  alarm.no_later_than(replica_.now() + kAskAgainAfter);
+  return false;
+}
+
+// The keeper's later history may have replaced the last leaves of the draft since.
+bool Gathering::has_written_all() const {
+  const LogStore& store = replica_.store;
+  return std::ranges::all_of(answers_, [&](const auto& answer) {
+    const Holdings& log = answer.second.log;
+    return log.settled <= store.last() || !fits_draft(log) ||
+           start_of(log.history) < start_of(store.seating().history) ||
+           replica_.whole_ledger().is_kicked(answer.first);
+  });
 }
 
 // A host that is still running has reported everything that it ever acknowledged, so its later
@@ -297,42 +476,12 @@ void Gathering::drop_what_was_never_acknowledged() {
   const bool is_running =
       wrote_last(replica_.run().boot) ||
       std::ranges::any_of(replica_.transport.contacts(), [&](const Contact& contact) {
-        return answers_.contains(contact.id) && wrote_last(contact.boot);
+        const auto answer = answers_.find(contact.id);
+        return answer != answers_.end() && answer->second.is_fresh && wrote_last(contact.boot);
       });
   Position keep = store.last();
   while (is_running && keep > replica_.settled() && store.tag_at(keep) == last) --keep;
   if (store.is_kept() && store.seating_at(keep).is_kept()) store.truncate(keep);
-}
-
-bool Gathering::extend_log() {
-  const LogStore& store = replica_.store;
-  Salvaged& salvaged = replica_.older_entries.salvaged;
-  for (Position next = replica_.settled(); newest_ != kNobody && next <= end_; ++next) {
-    if (const auto found = salvaged.entries.extract(next)) {
-      const keeper::Entry& entry = found.mapped();
-      if (entry.term < store.term_at(next - 1) || !replica_.take({entry.term, next}, entry.body)) {
-        answers_.erase(newest_);
-        plan();
-        return false;
-      }
-      replica_.raise_term(entry.term);
-      replica_.commit_through(std::min(next, committed_));
-    } else if (next > replica_.settled()) {
-      const auto bridge = salvaged.snapshots.lower_bound(next);
-      if (bridge == salvaged.snapshots.end()) break;
-      if (!skip_to(bridge->second)) return false;
-      next = bridge->first;
-    }
-  }
-  return true;
-}
-
-// After the skip the store no longer offers its old entries. The keeper must still get them, so
-// they are salvaged first.
-bool Gathering::skip_to(const StoredSnapshot& snapshot) {
-  if (!replica_.apply_settled() || !replica_.salvage_own_log(replica_.settled())) return false;
-  replica_.skip_to(snapshot);
-  return true;
 }
 
 }  // namespace lanternhall::control

@@ -10,9 +10,6 @@ namespace {
 
 using keeper::Change;
 
-// Members who have missed more replacements than this need the present invite.
-constexpr size_t kMostRetiredLinks = 16;
-
 static_assert(static_cast<int>(keeper::Door::kLocked) == static_cast<int>(DoorState::kLocked));
 
 std::optional<Change> change_by_order(const Entry& order, MemberId target,
@@ -114,9 +111,7 @@ std::vector<Change> access_list(const Ledger& ledger, const PeerConfig& config) 
     list.insert(list.end(),
                 {Change::meeting(device.reads_after), Change::admit(id), Change::leave(id)});
   }
-  const std::span retired(ledger.retired_secrets());
-  for (const Secret& secret : retired.last(std::min(retired.size(), kMostRetiredLinks)))
-    list.push_back(Change::link(suite, secret));
+  for (const Secret& secret : ledger.retired_secrets()) list.push_back(Change::link(suite, secret));
   list.push_back(Change::link(suite, ledger.secret().value_or(config.call_secret)));
   for (const auto& [id, device] : ledger.devices()) {
     list.push_back(Change::meeting(device.reads_after));
@@ -149,15 +144,18 @@ std::optional<keeper::Authority> authority_of(MemberId member, const Ledger& led
   if (!ledger.deed()) return std::nullopt;
   keeper::Authority authority{salt_of(config), *ledger.deed()};
   const std::span warrants = ledger.warrants();
-  // A member's first promotion was signed by one whose own came earlier still.
+  // The member shows its latest promotion, since a backup may have a demotion that followed the
+  // others. Each sponsor's first promotion was signed by one whose own came earlier still.
   while (member != ledger.owner() && member != ledger.deed()->founder &&
          !authority.promotions.full()) {
-    const auto first = std::ranges::find_if(warrants, [member](const Warrant& one) {
-      return one.kind == EntryKind::kPromote && one.target == member;
-    });
-    if (first == warrants.end()) break;
-    authority.promotions.push_back({first->author, first->consent.nonce, first->consent.signature});
-    member = config.suite->member_id(first->author);
+    const Warrant* shown = nullptr;
+    for (const Warrant& one : warrants) {
+      const bool promotes = one.kind == EntryKind::kPromote && one.target == member;
+      if (promotes && (!shown || authority.promotions.empty())) shown = &one;
+    }
+    if (!shown) break;
+    authority.promotions.push_back({shown->author, shown->consent.nonce, shown->consent.signature});
+    member = config.suite->member_id(shown->author);
   }
   for (auto last = warrants.rbegin(); last != warrants.rend() && !authority.kicked.full(); ++last) {
     const Device* target = ledger.device(last->target);

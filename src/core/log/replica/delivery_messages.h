@@ -226,7 +226,12 @@ struct Holdings {
   LogEnd end;
   HistoryId history = 0;  // the history at `settled`
   Lineage lineage;
+  // The sender's last join in that log was made from another state folder, which may hold more.
+  bool joined_elsewhere = false;
 
+  static void after_history(auto& self, auto& codec) {
+    codec.trailing_extensions(extension<120>(self.joined_elsewhere));
+  }
   static void fields(auto& self, auto& codec) {
     codec(self.stamp, self.is_meeting, self.oldest, self.last_gap, self.starts, self.settled,
           self.end, self.history, self.lineage);

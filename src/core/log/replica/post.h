@@ -12,7 +12,10 @@ class Post {
       : context_(context), transport_(transport), store_(store) {}
 
   void write(Message& message, const auto& body) const {
-    Encoder{message}(body.kType, body, store_.history());
+    Encoder encoder{message};
+    encoder(body.kType, body, store_.history());
+    if constexpr (requires { body.after_history(body, encoder); })
+      body.after_history(body, encoder);
   }
   void send(MemberId to, const auto& body, int copies = 1, Priority priority = Priority::kControl) {
     Message message(Channel::kLog, priority);

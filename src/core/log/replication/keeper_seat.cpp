@@ -197,7 +197,9 @@ bool KeeperSeat::goes_on_from_base(const Salvaged& log) const {
 bool KeeperSeat::has_gathered(Alarm& alarm) {
   if (!gathering_) return true;
   const Position stored = goes_on_from_base({}) ? client_.base().position : 0;
-  if (!gathering_->canvass(alarm) || !gathering_->collect(stored, alarm)) return false;
+  if (!gathering_->canvass(alarm) || !gathering_->collect(stored, alarm) ||
+      !gathering_->write(alarm))
+    return false;
   gathering_.reset();
   return true;
 }
