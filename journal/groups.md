@@ -71,7 +71,7 @@ A partner stores a placement only from a run that has echoed its challenge, so t
 
 Partners at first looked a name up only while its server was silent. A tester left the old machine running, and the move never happened. They now look every 20 s.
 
-One case cannot be fenced. If the old machine was cut off while it held a partner's pledge, and that partner's disk is put back to before the move, the two are in a state that was once right.
-`TwinStories.AnOldMachineAndAPartnersOldDisk…` plays this with the real servers, beside a story in which the partner only reboots while the third is away. The two exchange the same datagrams at the same times, byte for byte,
+One case could not be fenced until a pledge became [a lease](serving-on-proof.md#a-pledge-is-now-a-lease). If the old machine was cut off while it held a partner's pledge, and that partner's disk is put back to before the move, the two are in a state that was once right.
+A test played this with the real servers, beside a story in which the partner only reboots while the third is away. The two exchange the same datagrams at the same times, byte for byte,
 so no rule can refuse the one and allow the other. To refuse both would make every reboot beside a dead server an outage, which [pledges](pledges.md) exist to prevent. A pledge that expires would not help, since
 the move can be quicker than a reboot. So the operator's last step of a move, to wipe the old machine, is what ends this risk.

@@ -20,5 +20,5 @@ Each of these looks, to those who must decide, like a case that needs the opposi
 - Under `members`, a death and a restart within 3 s, or in an outage, leave the call waiting for the dead voter: `TwoDisksOfThreeDoNotResumeEvenIfEveryOtherMemberAgreesWithThem`.
 - A newcomer who cannot reach a guest who hosts alone waits for a third member: `CannotTellWhoseNetworkIsAtFault`.
 - Events wait for all three servers if a second loses power within a minute of the first, or fails later and only the first returns: `TwoStories`.
-- A moved server's old machine is not fenced if it holds a partner's pledge, and that partner's disk is set back to before the move. That is two old disks at once: `AnOldMachineAndAPartnersOldDiskCannotTellAMoveFromAReboot`.
+- A moved server's old machine is not fenced if it holds a partner's pledge, and that partner's disk is set back to before the move. That is two old disks at once: `AnOldMachineAndAPartnersOldDiskCannotTellAMoveFromAReboot`. [A lease](serving-on-proof.md#a-pledge-is-now-a-lease) has since ended this.
 - A moderator who reopens a call at a server that has gone on alone under a new key forks it, if the former partners still serve it out of reach: `ASplit`.

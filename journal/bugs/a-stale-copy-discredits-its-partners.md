@@ -20,3 +20,5 @@ The same seed failed again on 87c52bc2, and its record shows the second and thir
 **Tests.** Three of `StaleCopy.*` and `Copies.OneBadDiskAtATimeNeverStopsServersThatRestartTogether` failed before. The random tests had never marked an old disk as a copy, and with no copy among them, three distrusted disks refill each other.
 
 **Cost.** If the lost run had a date ahead, the partners cannot expose a second loss within the very run that caught up. That disk must still catch up before it answers, as after any reboot.
+
+**Later.** A disk that was refilled under release 0.6.0 has no such note. So a start also forgives every run before the last one, if that one was trusted.

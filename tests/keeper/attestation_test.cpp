@@ -1,5 +1,6 @@
 #include <utility>
 
+#include "core/keeper/server/pledge.h"
 #include "keeper/three_servers.h"
 
 // When a server that has started may answer without one of the others.
@@ -127,9 +128,28 @@ TEST_F(Attestation, ComesAfterAPowerCutBesideAServerThatIsLongGone) {
     EXPECT_TRUE(ada.say("two"));
     EXPECT_LE(bed.now - began, 3500ms);
   }
-  reboot(0);
-  reboot(1);
-  EXPECT_TRUE(ada.say("after both"));
+}
+
+TEST_F(Attestation, ComesFromAPledgeOnlyWhileItsHolderKnowsThatItIsRecent) {
+  bed.server(2).stop();
+  await_pledges();
+  bed.run_for(15min);
+  bed.server(1).lose_power();
+  bed.run_for(8min);
+  bed.restart(0);
+  bed.restart(1);
+  EXPECT_TRUE(comes_to_serve(1));
+
+  for (const bool both_reboot : {false, true}) {
+    await_pledges();
+    bed.server(1).lose_power();
+    both_reboot ? reboot(0) : bed.run_for(Pledge::kLease);
+    bed.restart(1);
+    EXPECT_FALSE(comes_to_serve(1));
+    bed.restart(2, kLongAgo);
+    EXPECT_TRUE(comes_to_serve(0) && comes_to_serve(1) && comes_to_serve(2));
+    bed.server(2).stop();
+  }
 }
 
 TEST_F(Attestation, ComesAfterAStopBesideAServerThatHasJustDied) {
@@ -270,12 +290,6 @@ TEST_F(Attestation, TwoThatReturnStopForOneThatWentOnAlone) {
 
 class Copies : public Attestation {
  protected:
-  void start_on_copy(size_t server, Time of) {
-    bed.server(server).lose_power();
-    bed.server(server).config().is_copy = true;
-    bed.restart(server, of);
-    bed.server(server).config().is_copy = false;
-  }
   void lose_all_after_a_line() {
     ASSERT_TRUE(ada.say("after the backup"));
     ada.is_up = false;
@@ -294,6 +308,9 @@ TEST_F(Copies, OneBesideEmptyDisksWaitsForTheOperator) {
   EXPECT_FALSE(any_serves());
   bed.heal();
   EXPECT_FALSE(any_serves());
+  bed.restart(0);
+  EXPECT_FALSE(any_serves()) << "a folder that was moved whole is still only one of three";
+  bed.server(0).config().restore = true;
   bed.restart(0);
   EXPECT_TRUE(comes_to_serve(0) && comes_to_serve(1) && comes_to_serve(2));
 }

@@ -65,5 +65,34 @@ TEST_F(AMovedServer, IsKnownToAPartnerWhoseDiskIsSetBack) {
   EXPECT_TRUE(gives_up());
 }
 
+// The third server has long been away, so the first holds the second's pledge. It is then cut off
+// and moved, and later the second's disk is set back to before that.
+class AnOldMachine : public ThreeServers, public ::testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(RunningCrashedOrRebooted, AnOldMachine, ::testing::Range(0, 3));
+
+TEST_P(AnOldMachine, MakesNoQuorumWithAPartnersOldDisk) {
+  bed.server(2).stop();
+  bed.run_for(2min);
+  backup = bed.now;
+  bed.set_named(0, false);
+  const size_t machine = bed.add_machine_for(0);
+  bed.server(machine).config().placement = 1;
+  bed.restart(machine);
+  bed.restart(2);
+  ASSERT_TRUE(bed.run_until([&] { return bed.serves(machine) && bed.serves(2); }, 12min));
+  ada.is_up = false;
+  Member& bo = bed.add(2);
+  ASSERT_TRUE(bo.host() && bo.say("after the move"));
+  bo.is_up = false;
+
+  for (const size_t server : {machine, size_t{2}}) bed.server(server).stop();
+  bed.restart(1, backup);
+  if (GetParam() == 1) bed.restart(0);
+  if (GetParam() == 2) reboot(0);
+  bed.set_named(0, true);
+  EXPECT_FALSE(comes_to_serve(1));
+  EXPECT_FALSE(bed.add(3).host());
+}
+
 }  // namespace
 }  // namespace lanternhall::keeper::testing

@@ -35,6 +35,12 @@ class ThreeServers : public ::testing::Test {
     bed.server(index).lose_power();
     bed.restart(index);
   }
+  void start_on_copy(size_t server, Time of) {
+    bed.server(server).lose_power();
+    bed.server(server).config().is_copy = true;
+    bed.restart(server, of);
+    bed.server(server).config().is_copy = false;
+  }
   // For its next start.
   void order_to_go_on_alone(size_t index) {
     ServerConfig& config = bed.server(index).config();

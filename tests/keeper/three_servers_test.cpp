@@ -289,6 +289,10 @@ TEST_F(ThreeServers, TheLastSurvivorIsRestoredAndItsCallsAreReopened) {
   ASSERT_TRUE(bed.run_until([&] { return ada.client.office() == Office::kDeposed; }));
   ASSERT_TRUE(ada.reopen({Change::promote(ada.id())}));
 
+  bed.restart(2);
+  ASSERT_TRUE(comes_to_serve(2));
+  bed.run_for(1s);
+  bed.server(2).stop();
   bed.restart(1, kLongAgo);
   EXPECT_FALSE(comes_to_serve(1)) << "the operator's word is good once";
   bed.restart(2);

@@ -112,47 +112,5 @@ TEST(TwinStories, AServerCannotTellAGuestWhomAnOpeningLeftOutFromANewcomer) {
   expect_alike(lapsed, newcomer);
 }
 
-// The third server has long been away, so the first holds the second's pledge. If the second then
-// reboots, the two must go on. In the other story the first has been replaced meanwhile, and the
-// second's disk is set back to before that. Both then have old disks, and only the absent know it.
-TEST(TwinStories, AnOldMachineAndAPartnersOldDiskCannotTellAMoveFromAReboot) {
-  std::array<std::vector<std::pair<Time, Bytes>>, 2> heard;
-  for (const bool has_moved : {false, true}) {
-    Bed bed{3};
-    Member& ada = bed.add(1);
-    bed.server(1).set_sync_time(4ms);
-    ASSERT_TRUE(ada.create());
-    bed.server(2).stop();
-    bed.run_for(2min);
-    const Time backup = bed.now;
-    bed.set_named(0, false);
-    if (has_moved) {
-      const size_t machine = bed.add_machine_for(0);
-      bed.server(machine).config().placement = 1;
-      bed.restart(machine);
-      bed.restart(2);
-      ASSERT_TRUE(bed.run_until([&] { return bed.serves(machine) && bed.serves(2); }));
-      ASSERT_TRUE(ada.say("after the move"));
-      bed.server(machine).stop();
-      bed.server(2).stop();
-    }
-    ada.is_up = false;
-    has_moved ? bed.server(1).stop() : bed.server(1).lose_power();
-    bed.run_for(backup + 1min - bed.now);
-
-    bed.random = Random(2);
-    bed.restart(1, has_moved ? backup : kNever);
-    bed.set_named(0, true);
-    bed.tap = [&](const Address& /*from*/, const Address& /*to*/, const Bytes& datagram) {
-      heard.at(has_moved).emplace_back(bed.now, datagram);
-      return true;
-    };
-    bed.run_for(10s);
-    EXPECT_TRUE(bed.serves(0) && bed.serves(1));
-  }
-  EXPECT_GT(heard[0].size(), 10);
-  EXPECT_TRUE(heard[0] == heard[1]);
-}
-
 }  // namespace
 }  // namespace lanternhall::keeper::testing

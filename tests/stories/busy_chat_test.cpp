@@ -215,8 +215,9 @@ TEST_F(BusyChat, AMemberThatIsToldNothingFetchesIt) {
   EXPECT_THAT(lacking_lines(), testing::IsEmpty());
 }
 
-class LongLog : public testing::Test {
- protected:
+struct CyReturns {
+  explicit CyReturns(uint64_t seed = 1) : call({.seed = seed, .rtt_same_region_ms = 20}) {}
+
   // cy misses 750 kB.
   void write_while_cy_is_away(const LinkKind& link) {
     call.join_all({"ada", "bo", "di"}, {.link = kHome});
@@ -238,9 +239,11 @@ class LongLog : public testing::Test {
     return call.run_until([&] { return !call.stats("cy").members.empty(); }, limit);
   }
 
-  Story call{{.rtt_same_region_ms = 20}};
+  Story call;
   size_t bytes_sent = 0;
 };
+
+class LongLog : public testing::Test, public CyReturns {};
 
 TEST_F(LongLog, ReachesAMemberWhoReturnsInSecondsAtTwentyPercentLoss) {
   write_while_cy_is_away(kHome);
@@ -251,12 +254,20 @@ TEST_F(LongLog, ReachesAMemberWhoReturnsInSecondsAtTwentyPercentLoss) {
   EXPECT_EQ(call.missed("bo"), 0U);
 }
 
+// One play takes about 10 s, or about 15 s if the log comes from the parent and so shares the link
+// with its video. Any change of timing may decide which, so the limits are for the mean.
 TEST_F(LongLog, DoesNotFloodANarrowDownlink) {
-  write_while_cy_is_away(kNarrow);
-  call.restart("cy");
+  constexpr int kPlays = 5;
+  Duration took{};
+  for (uint64_t seed = 1; seed <= kPlays; ++seed) {
+    CyReturns play(seed);
+    play.write_while_cy_is_away(kNarrow);
+    play.call.restart("cy");
+    for (; !play.caught_up_within(100ms); took += 100ms) ASSERT_LT(took, kPlays * 15s);
+    bytes_sent += play.bytes_sent;
+  }
 
-  EXPECT_TRUE(caught_up_within(15s));
-  EXPECT_LT(bytes_sent, 900'000U);
+  EXPECT_LT(bytes_sent / kPlays, 900'000U);
 }
 
 TEST_F(LongLog, CostsANewcomerNextToNothing) {

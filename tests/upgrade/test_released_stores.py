@@ -23,6 +23,14 @@ REOPENINGS = "a5fcafb5-reopenings"
 RELEASES = ["a5fcafb5", "6a65ae84", "87c52bc2"]  # 0.5.0, 0.5.1 and 0.6.0
 
 
+def mark_as_moved(server: Any) -> None:
+    """A store can tell that it has been copied, as it is here by the archive."""
+    options, server.options = server.options, (*server.options, "--moved")
+    server.launch()
+    assert server.process and server.process.wait(10) == 0
+    server.options = options
+
+
 def upgrade(story: str, call: Call, archive: str = "a5fcafb5") -> dict[str, Any]:
     servers = call.use_three_servers() if story.endswith("three") else [call.rendezvous]
     for server in servers:
@@ -30,12 +38,8 @@ def upgrade(story: str, call: Call, archive: str = "a5fcafb5") -> dict[str, Any]
     for folder in call.folder.glob("*.state"):
         shutil.rmtree(folder)
     notes = unpack(archive, story, call)
-    for server in servers if archive in RELEASES[1:] else []:
-        # Since 0.5.1 a store can tell that it has been copied, as it is here by the archive.
-        options, server.options = server.options, (*server.options, "--moved")
-        server.launch()
-        assert server.process and server.process.wait(10) == 0
-        server.options = options
+    for server in servers:
+        mark_as_moved(server)
     for server in servers:
         server.launch()
     return notes
@@ -155,6 +159,19 @@ def test_a_moderator_reopens_a_backup_that_lacks_orders_of_0_5_0(
     host.chat().acked()
 
 
+def test_a_backup_of_0_5_0_in_an_empty_folder_waits_for_the_operators_word(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    server = call.rendezvous
+    server.kill()
+    shutil.rmtree(call.folder / "rendezvous.state", ignore_errors=True)
+    unpack("a5fcafb5", "orders", call)
+    for times in 1, 2:
+        server.launch()
+        wait_until(lambda: server.log.read_text().count("it is a copy") == times, "the refusal")
+        server.kill()
+
+
 def test_a_backup_of_0_5_0_that_is_copied_over_the_store_must_be_marked(
     call: Call, network: ImpairedNetwork
 ) -> None:
@@ -163,6 +180,7 @@ def test_a_backup_of_0_5_0_that_is_copied_over_the_store_must_be_marked(
     shutil.rmtree(call.folder / "rendezvous.state", ignore_errors=True)
     notes = unpack("a5fcafb5", "orders", call)
     backup = shutil.copytree(call.folder / "rendezvous.state", call.folder / "backup")
+    mark_as_moved(server)
     server.launch()
     resume(call, notes)[0].chat().acked()
     server.kill()

@@ -111,21 +111,30 @@ void Service::acknowledge_activity(const ActivityBatches& batches) {
       [&](size_t shard) { shards_[shard]->server().acknowledge_activity(batches[shard].through); });
 }
 
-void Service::tell_of_wait() {
-  tell_(
-      status().counters.of_other_versions > 0
-          ? "the keeper is waiting for a server that runs another release. Upgrade all three"
-          : "the keeper is waiting to catch up with the other two servers. All three need the same "
-            "key file and the same --servers, and must reach each other by UDP. If one is gone for "
-            "good, replace it");
-  if (has_moved_) {
-    tell_("after a move, this server's name must lead here at both of the others");
-  } else if (is_copy_) {
-    tell_(
-        "the keeper's folder is a copy. If no other server has its original, run once with "
-        "--restore if this is a backup, or with --moved if it was copied after the server's last "
-        "stop");
+std::string Service::reason_to_wait() const {
+  const Status now = status();
+  if (now.counters.of_other_versions > 0)
+    return "the keeper is waiting for a server that runs another release. Upgrade all three";
+  if (now.lacks_proof) {
+    return "the keeper is waiting, because the three servers cannot prove that they hold every "
+           "event that they confirmed. Too many of their folders are empty, old or copies. If a "
+           "server's own folder still exists, put it back, with --moved if it was copied. "
+           "Otherwise stop the server with the latest folder, run it once with --restore, and "
+           "start it again. Every call must then be reopened";
   }
+  return fmt::format(
+      "the keeper is waiting to catch up with the other two servers. All three need the same key "
+      "file and the same --servers, and must reach each other by UDP. If one is gone for good, "
+      "replace it{}",
+      has_moved_ ? ". After a move, this server's name must lead here at both of the others. If it "
+                   "moved while one of them was down, the wait can last 11 minutes"
+                 : "");
+}
+
+void Service::tell_of_wait() {
+  patience_.set(loop_.now() + kTellOfWaitAfter);
+  const std::string reason = reason_to_wait();
+  if (std::exchange(told_of_wait_, reason) != reason) tell_(reason);
 }
 
 void Service::retire() {
@@ -141,6 +150,7 @@ Service::Status Service::status() const {
     const Status one = shard->status();
     const auto [least, most] = std::minmax({total.condition, one.condition});
     total.condition = most > Condition::kServing ? most : least;
+    total.lacks_proof |= one.lacks_proof;
     total.counters.add(one.counters);
     total.heard |= one.heard;
     for (size_t server = 0; server < kMaxServers; ++server) {
@@ -166,27 +176,39 @@ std::string_view Service::trouble() const {
 
 ServerConfig Service::config_for(const ServiceOptions& options) {
   const bool is_ordered = folder_.is_to_be_restored();
-  const std::optional<PublicKey> owner = writer_.owner();
+  std::optional<PublicKey> owner = writer_.owner();
   const auto refuse = [&](std::string_view what) {
-    return std::runtime_error(
-        fmt::format("the key file {} {}. Give the right one with --key-file. If it is lost, run "
-                    "once with --restore, and every call must then be reopened",
-                    key_file_.native(), what));
+    return std::runtime_error(fmt::format(
+        "the key file {} {}. Give the right one with --key-file. {}", key_file_.native(), what,
+        has_partners_ ? "If the other servers hold the calls and have this key, delete keeper.db "
+                        "and keeper.db-wal here"
+                      : "If it is lost, run once with --restore, and every call must then be "
+                        "reopened"));
   };
   if (owner && !is_ordered && !std::filesystem::exists(key_file_)) throw refuse("is missing");
   secret_ = load_key(key_file_);
   const PublicKey key = key_of(real_suite(), secret_);
-  if (owner && owner != key && !is_ordered) throw refuse("is another keeper's");
+  // A server that is started before its key has been copied makes one of its own.
+  if (owner && owner != key && !is_ordered) {
+    if (writer_.holds_calls()) throw refuse("is another keeper's");
+    writer_.begin_afresh();
+    owner.reset();
+  }
   // A copy stays one until the server serves, so that a crash before then loses no mark. One of
   // three first catches up with an original. A lone server has nothing better than its backup.
   is_copy_ = writer_.is_copy() && !is_ordered;
-  const bool restore = is_ordered || (writer_.is_backup() && !has_partners_);
-  if (is_copy_ && !has_partners_ && !restore) throw Copied();
+  bool restore = is_ordered || (writer_.is_backup() && !has_partners_);
   if (!has_partners_) writer_.mark_commits_on_disk();
+  if (is_copy_ && !has_partners_ && !restore) throw Copied();
   const Secret names = real_suite().derive(secret_, "lanternhall 1 commit marks");
   const uint64_t name =
       real_suite().short_hash(names, encode(static_cast<uint8_t>(options.server)));
   const uint64_t custody = writer_.mark_commits_in_memory(name);
+  // A store that was put back in its place is a backup in all but its mark.
+  if (owner == key && !is_ordered && writer_.was_rolled_back()) {
+    is_copy_ = true;
+    restore = !has_partners_;
+  }
   if (!is_copy_) writer_.adopt();
   began_empty_ = !owner;
   if (began_empty_ && !has_partners_) writer_.finalise(this_release());
@@ -245,7 +267,7 @@ void Service::review_stalls() {
 }
 
 void Service::review_condition() {
-  const auto [condition, counters, cause, polled_at, heard, partners] = status();
+  const auto [condition, lacks_proof, counters, cause, polled_at, heard, partners] = status();
   if (condition == Condition::kDamaged) {
     throw std::runtime_error(fmt::format("{} cannot be read: {}. {}", folder_.database().native(),
                                          cause.empty() ? "it is damaged" : cause, kCureForDamage));
@@ -297,8 +319,11 @@ void Service::review_condition() {
         "keeper.db and keeper.db-wal here if the others hold the calls, or there if this one does",
         folder_.database().native()));
   }
-  if (condition == Condition::kServing) patience_.set(kNever);
-  if (condition == Condition::kServing) review_release();
+  if (condition == Condition::kServing) {
+    patience_.set(kNever);
+    told_of_wait_.clear();
+    review_release();
+  }
   if (condition == Condition::kServing && std::exchange(is_copy_, false)) {
     writer_.adopt_soon();
     if (!has_partners_) tell_("the keeper has started on a backup, so its calls must be reopened");

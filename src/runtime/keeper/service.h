@@ -44,6 +44,7 @@ class Service {
 
   struct Status {
     Condition condition = Condition::kStarting;
+    bool lacks_proof = false;  // in any shard
     Counters counters;
     std::string read_failure;
     Time polled_at = kNever;         // of the shard that has waited longest
@@ -94,6 +95,7 @@ class Service {
   bool await_shards(Duration within, const std::function<bool(size_t shard)>& is_ready);
   // Of all shards together. See Calendar.
   std::vector<Stop> stops();
+  std::string reason_to_wait() const;
   void tell_of_wait();
   // Of those whose length the operator has yet to state. It repeats only what has changed.
   void tell_of_stops();
@@ -124,6 +126,7 @@ class Service {
   uint32_t last_stop_id_ = 0;
   std::string told_of_stop_;
   bool told_of_earlier_stops_ = false;
+  std::string told_of_wait_;
   SqliteWriter writer_;
   std::array<std::unique_ptr<Shard>, kShards> shards_;
   Condition condition_ = Condition::kStarting;

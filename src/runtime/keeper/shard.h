@@ -49,7 +49,8 @@ class Service::Shard {
   }
 
   void publish() {
-    Status status{server_.condition(), server_.counters(), storage_.read_failure(), loop_.now()};
+    Status status{server_.condition(), server_.lacks_proof(), server_.counters(),
+                  storage_.read_failure(), loop_.now()};
     for (size_t server = 0; server < kMaxServers; ++server) {
       status.heard[server] = server_.hears(server);
       status.partners[server] = server_.releases_of(server);

@@ -70,6 +70,7 @@ void SqliteWriter::mark_commits_on_disk() {
 uint64_t SqliteWriter::mark_commits_in_memory(uint64_t name) {
   memory_mark_ = CommitMark::in_memory(name);
   const auto note = memory_mark_ ? memory_mark_->read() : std::nullopt;
+  was_rolled_back_ = note && note->commit.number > commits_.last.number;
   if (!note || (note->commit != commits_.last && note->commit != commits_.marked))
     return custody_ = random_tag();
   commits_.marked = note->commit;
@@ -77,6 +78,21 @@ uint64_t SqliteWriter::mark_commits_in_memory(uint64_t name) {
 }
 
 void SqliteWriter::set_owner(const PublicKey& key) { put(put_fact_, kOwnerFact, key); }
+
+bool SqliteWriter::holds_calls() {
+  return database_.integer("SELECT EXISTS(SELECT * FROM journal) OR EXISTS(SELECT * FROM heads)") !=
+         0;
+}
+
+void SqliteWriter::begin_afresh() { database_.execute("DELETE FROM facts WHERE fact >= 0"); }
+
+void SqliteWriter::adopt_soon() {
+  run([this] {
+    owes_adoption_ = true;
+    adopt();
+    owes_adoption_ = false;
+  });
+}
 
 void SqliteWriter::write(size_t shard, std::shared_ptr<const Batch> batch, OnWritten on_written) {
   const std::lock_guard lock(mutex_);
@@ -90,7 +106,7 @@ void SqliteWriter::run(std::function<void()> work) {
     try {
       work();
     } catch (const std::runtime_error&) {
-      database_.roll_back();  // it is tried again, and commits report a failing disk
+      database_.roll_back();  // its owner sees to a repeat, and commits report a failing disk
     }
     ++steps_;
   });
@@ -143,9 +159,11 @@ void SqliteWriter::commit_waiting() {
   try {
     database_.execute("BEGIN IMMEDIATE");
     for (const Job& job : jobs) add(job.shard, *job.batch);
+    if (owes_adoption_) adopt();
     commits_.last = {commits_.last.number + 1, random_tag()};
     put(put_fact_, kCommitsFact, encode(commits_));
     database_.execute("COMMIT");
+    owes_adoption_ = false;
     if (disk_mark_) disk_mark_->write({commits_.last});
     if (memory_mark_) memory_mark_->write({commits_.last, custody_});
     commits_.marked = commits_.last;

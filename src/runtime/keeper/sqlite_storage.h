@@ -39,6 +39,9 @@ class SqliteWriter {
   // The key of the keeper that has used it, if any has. These are for before the first write().
   std::optional<PublicKey> owner();
   void set_owner(const PublicKey& key);
+  bool holds_calls();
+  // For a store that holds none. It is then as if no server had used it.
+  void begin_afresh();
   bool is_copy() { return keeper::is_copy(database_, file_); }
   bool is_backup() { return keeper::is_backup(database_); }
   void adopt() { keeper::adopt(database_, file_); }
@@ -51,13 +54,14 @@ class SqliteWriter {
       on_done(finalised());
     });
   }
-  void adopt_soon() {
-    run([this] { adopt(); });
-  }
+  // If the disk fails, it is part of the first commit that succeeds.
+  void adopt_soon();
   // A lone server has no partner to show it a loss. Throws Damaged if a marked commit is missing.
   void mark_commits_on_disk();
   // Gives ServerConfig::custody.
   uint64_t mark_commits_in_memory(uint64_t name);
+  // That mark named a commit which the store lacks.
+  bool was_rolled_back() const { return was_rolled_back_; }
 
   // From any thread.
   void write(size_t shard, std::shared_ptr<const Batch> batch, OnWritten on_written);
@@ -93,6 +97,8 @@ class SqliteWriter {
   RateLimit commit_allowance_;
   OnWritten on_change_;
   std::string failure_;
+  bool was_rolled_back_ = false;
+  bool owes_adoption_ = false;
   bool holds_erased_ = true;  // an earlier run may have left some
   std::atomic<uint64_t> free_bytes_ = 0;
   std::atomic<uint64_t> steps_ = 0;  // odd during work

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include "core/keeper/server/checksum.h"
+#include "core/keeper/server/journal.h"
 #include "core/keeper/wire/encoding.h"
 #include "runtime/keeper/page_scrubber.h"
 #include "runtime/os/files.h"
@@ -19,10 +21,15 @@ constexpr int kOldestFormat = 2;
 // In place of a file's identity, so release 0.5.1 too takes a backup for a copy.
 constexpr std::string_view kBackupMark = "backup";
 
-// Copying keeps neither of these, but a new file often gets the inode of one that was just deleted.
-Bytes identity_of(const fs::path& file) {
+struct statx status_of(const fs::path& file) {
   struct statx status {};
   checked(statx(AT_FDCWD, file.c_str(), 0, STATX_BTIME | STATX_INO, &status), file.native());
+  return status;
+}
+
+// Copying keeps neither of these, but a new file often gets the inode of one that was just deleted.
+Bytes identity_of(const fs::path& file) {
+  const struct statx status = status_of(file);
   const std::string text =
       (status.stx_mask & STATX_BTIME) != 0
           ? fmt::format("born {}.{:09}", status.stx_btime.tv_sec, status.stx_btime.tv_nsec)
@@ -60,6 +67,18 @@ std::optional<Bytes> fact_in(Database& store, int64_t fact) {
   Database::Statement query = store.prepare("SELECT body FROM facts WHERE fact = ?");
   if (!query.bind(fact).step()) return std::nullopt;
   return Bytes(query.blob(0).begin(), query.blob(0).end());
+}
+
+// Release 0.5.0 did not note its file. But the numbers of its runs are their dates, and a copy is
+// born after them.
+bool was_used_before_its_birth(Database& store, const fs::path& file) {
+  const std::optional<Bytes> blob = fact_in(store, 0);
+  const auto content = blob ? content_of(real_suite(), *blob, {}) : std::nullopt;
+  const std::optional<Meta> meta = content ? decode<Meta>(*content) : std::nullopt;
+  if (!meta || meta->runs.empty()) return false;
+  const struct statx status = status_of(file);
+  return (status.stx_mask & STATX_BTIME) == 0 ||
+         status.stx_btime.tv_sec * 1s > Duration(meta->runs.front().run);
 }
 
 void set_format(Database& store, int64_t format) {
@@ -157,7 +176,7 @@ void finalise(Database& store, Release release) {
 
 bool is_copy(Database& store, const fs::path& file) {
   const std::optional<Bytes> fact = fact_in(store, kFileFact);
-  return fact && fact != identity_of(file);
+  return fact ? fact != identity_of(file) : was_used_before_its_birth(store, file);
 }
 
 bool is_backup(Database& store) {

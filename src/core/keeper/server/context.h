@@ -18,6 +18,20 @@ struct ServerContext {
   size_t servers() const { return std::max<size_t>(config.servers.size(), 1); }
   bool is_lone() const { return servers() == 1; }
   Run era() const { return journal.meta().era; }
+  // One of three may lack what was confirmed in its place in that era, so it catches up again.
+  void take_era(Run later) {
+    Meta& meta = journal.commit_meta();
+    meta.era = later;
+    if (meta.distrusted) return;
+    ++counters.times_forgotten;
+    meta.distrusted = !is_lone() && !meta.holds_all();
+  }
+  // The other shards follow, since they lie on the same disk.
+  void distrust_disk() {
+    Meta& meta = journal.commit_meta();
+    meta.distrusted = commons->found_old = was_found_old = true;
+    meta.is_restored = false;
+  }
   // Sends nothing once the journal is damaged, since anything that was read from it may be wrong.
   void send(const Address& to, ByteView datagram) {
     if (!journal.is_damaged() && is_known(to)) output.send(to, datagram);
@@ -34,8 +48,11 @@ struct ServerContext {
   bool is_behind = false;       // see Pace
   bool is_trusted = is_lone();  // see Trust
   bool is_resuming = false;
+  bool was_found_old = false;  // in this run
   bool has_whole_disk =
       false;  // a lone server's last run needed no more receipts, and lost nothing
+  // Until then, that server's machine may attest by this one's pledge. See Pledge::kLease.
+  std::array<Time, kMaxServers> pledged_until{kLongAgo, kLongAgo, kLongAgo};
   LossWatch losses;
   const Time started = now;
   const std::shared_ptr<HostWatch::Memory> memory =

@@ -62,7 +62,7 @@ struct Meta {
 
   struct Partner {
     Cursor copied;  // this disk has everything that the partner's had at that cursor
-    Cursor seen;    // the furthest that the partner's journal has been seen to go
+    Cursor seen;    // the furthest that a sound disk of the partner has been seen to go
 
     static void fields(auto& self, auto& codec) { codec(self.copied, self.seen); }
   };
@@ -79,6 +79,16 @@ struct Meta {
     }
   };
 
+  // For each partner, until when its pledge lets this server attest, by this machine's boot clock.
+  struct Leases {
+    std::array<Duration, kMaxServers> until{};
+
+    friend bool operator==(const Leases&, const Leases&) = default;
+    static void fields(auto& self, auto& codec) {
+      codec(self.until[0], self.until[1], self.until[2]);
+    }
+  };
+
   // The fields since store 4. A blob of store 3 ends before them.
   template <class Whole>
   struct Extensions {
@@ -89,7 +99,8 @@ struct Meta {
           Calendar::stops_extension(self.meta.calendar),
           Calendar::dated_rows_extension(self.meta.calendar), extension<70>(self.meta.placements),
           extension<71>(self.meta.placed), extension<72>(self.meta.lost_through),
-          extension<80>(self.meta.reported), Calendar::witnesses_extension(self.meta.calendar));
+          extension<80>(self.meta.reported), extension<81>(self.meta.leases),
+          Calendar::witnesses_extension(self.meta.calendar));
     }
   };
 
@@ -101,7 +112,7 @@ struct Meta {
   // disk can only derive it from the date.
   Run era = 0;
   bool distrusted = false;  // the disk was found old or empty, and has yet to catch up
-  Run lost_through = 0;     // the latest run of which a partner has seen more than this disk has
+  Run lost_through = 0;     // what this disk lacks of runs up to this one is no further loss
   RowId last = 0;
   RowId checkpoint = 0;  // the stored heads reflect every row so far
   uint64_t bytes = 0;
@@ -115,17 +126,22 @@ struct Meta {
   Run outlived = 0;         // eras up to this one, but for the present, came before the present
   RowId backdated = 0;      // the last row whose text is older than that of rows before it
   std::array<bool, kMaxServers> pledges{};  // whether this server holds each partner's pledge
+  Leases leases;
   Custodies custodies;
   Placements placements;
   uint64_t placed = 0;            // this server's placement, once both partners have stored it
   std::optional<RowId> reported;  // see ActivityReader. Nothing without a webhook
-  // Set from a restore until this server has served beside a partner.
+  // Set from a restore, or from the founding of a group, until a partner has served beside it.
   bool is_restored = false;
-  bool began_alone = false;  // so its era is no sign of a loss
+  // Set until both partners have served beside it. Its era is no sign of a loss.
+  bool began_alone = false;
   bool left_three = false;
   bool went_on_alone = false;  // it left three servers, and a call has had a host here since
   bool is_superseded = false;  // a partner went on alone
   bool is_of_store_2 = false;
+
+  // See Posture.
+  bool holds_all() const { return !distrusted && (is_restored || began_alone); }
 
   static void fields(auto& self, auto& codec) {
     codec(self.server, self.servers);

@@ -12,6 +12,7 @@ constexpr Duration kFollowAgainAfter = 150ms;  // while it catches up or pledges
 // reached it, and it need not fetch anything.
 constexpr Duration kTellAfter = 50ms;
 constexpr Duration kSaveCursorsWithin = 1s;
+constexpr Duration kRenewLeaseEvery = 1min;
 constexpr size_t kMostNoticesAtOnce = 32;
 constexpr RowId kMostRowsAtOnce = 2048;
 // Live calls wait while old rows are read from the disk.
@@ -38,6 +39,13 @@ void Partner::release() {
   if (!holds_pledge()) return;
   context_.journal.commit_meta().pledges[index()] = false;
   hurry();
+}
+
+void Partner::renew_lease(Time pledged_at) {
+  if (pledged_at + Pledge::kLease < std::max(lease_end() + kRenewLeaseEvery, context_.now)) return;
+  context_.journal.edit_meta().leases.until[index()] =
+      pledged_at.time_since_epoch() + Pledge::kLease;
+  context_.journal.save_soon();
 }
 
 void Partner::ask_on_behalf_of(Run third) {
@@ -69,7 +77,7 @@ void Partner::follow_move() {
   const Meta& meta = context_.journal.meta();
   if (std::exchange(placement_, meta.placements.of[index()]) == meta.placements.of[index()]) return;
   if (link_.has_moved()) link_.close();
-  if (!context_.is_trusted || meta.distrusted) caught_up_ = false;
+  if (!context_.is_trusted || meta.distrusted) caught_up_ = copied_sound_disk_ = false;
 }
 
 void Partner::on_datagram(const Address& from, const Header& header, ByteView datagram) {
@@ -82,13 +90,13 @@ void Partner::on_datagram(const Address& from, const Header& header, ByteView da
   if (link_.their_salt() != before) {
     copier_.clear();
     taken_ = stored().copied;
-    catch_up_through_ = attested_through_ = pledged_through_ = third_through_ = told_ =
-        std::nullopt;
+    catch_up_through_ = sound_through_ = attested_through_ = pledged_through_ = third_through_ =
+        told_ = std::nullopt;
     unanswered_.reset();
     releases_.reset();
     attests_ = false;
     known_at_ = kLongAgo;
-    era_ = 0;
+    era_ = end_ = 0;
     hurry();
   }
   if (link_.their_pledge() != pledged) {
@@ -96,16 +104,18 @@ void Partner::on_datagram(const Address& from, const Header& header, ByteView da
     hurry();
   }
   if (Pledge::withdraws(link_.their_pledge())) release();
+  if (Pledge::gives(message.pledge)) renew_lease(link_.written_after(message));
   if (message.your_run == context_.journal.run())
     pledge().on_answer(message.your_pledge, message.holds_your_pledge);
   is_relayed_ = message.is_relayed;
   era_ = std::max(era_, message.era);
-  if (message.era > context_.era()) {
+  // A copy may come from an earlier group with this key, so its era is not taken over.
+  if (message.era > context_.era() && !message.posture.is_copy) {
     if (message.posture.began_alone && !context_.journal.meta().distrusted) return;
-    context_.journal.commit_meta().era = message.era;
-    // A disk that is being refilled has not forgotten anything. It has only learnt its partners'
-    // era.
-    if (!context_.journal.meta().distrusted) ++context_.counters.times_forgotten;
+    // What this disk held in its own era says nothing of a later one.
+    const bool held_all = context_.journal.meta().holds_all();
+    context_.take_era(message.era);
+    if (held_all) context_.distrust_disk();
   }
   if (const auto* follow = std::get_if<Follow>(&message.body))
     compare_clocks(follow->uptime, link_.written_after(message));
@@ -113,6 +123,14 @@ void Partner::on_datagram(const Address& from, const Header& header, ByteView da
   if (notices && !pledged_through_ && Pledge::gives(message.pledge) &&
       message.pledge == link_.their_pledge())
     pledged_through_ = notices->synced;
+  if (std::exchange(sound_in_era_, context_.era()) != context_.era()) {
+    sound_through_.reset();
+    copied_sound_disk_ = false;
+  }
+  // A server that has just started may yet learn from the third that its disk is old.
+  if (notices && !sound_through_ && message.posture.is_sound() && message.era == context_.era() &&
+      (message.posture.serves || message.posture.misses_third))
+    sound_through_ = notices->synced;
   std::visit([this](const auto& body) { this->on(body); }, message.body);
   if (notices && taken_.run == run() && taken_.row >= notices->synced && message.posture.serves)
     known_at_ = std::max(known_at_, link_.written_after(message));
@@ -125,7 +143,7 @@ void Partner::examine_disk(const Cursor& seen) {
   if (seen.run <= journal.meta().lost_through || journal.covers(seen)) return;
   Meta& meta = journal.commit_meta();
   meta.lost_through = seen.run;
-  if (!context_.config.restore && !meta.is_restored) meta.distrusted = true;
+  if (!context_.config.restore && !meta.is_restored && !meta.distrusted) context_.distrust_disk();
 }
 
 void Partner::on(const Follow& follow) {
@@ -159,7 +177,7 @@ void Partner::tell(const Cursor& asked, Run third) {
       std::min(synced, after + (journal.record_of(after + 1) ? kMostRowsAtOnce : most_old));
   // If each holds the other's pledge, then one of the two disks is right.
   const bool is_sound = context_.is_trusted || pledge().is_held();
-  const bool attests = attests_ || (holds_pledge() && is_sound);
+  const bool attests = attests_ || (holds_pledge() && is_sound && context_.now < lease_end());
   Notices notices{asked, after, after, synced, journal.meta().last, true, attests, third};
   std::set<RecordId> named;
   for (size_t sent = 1; notices.through < through;) {
@@ -187,17 +205,24 @@ void Partner::tell(const Cursor& asked, Run third) {
   tell_at_ = kNever;
 }
 
+// A disk that is still being refilled has confirmed nothing, so its rows must not count against the
+// server's own disk if that turns up again.
+void Partner::note_end(RowId synced) {
+  end_ = std::max(end_, synced);
+  Cursor& seen = stored().seen;
+  const bool counts = posture().is_sound();
+  if (counts ? seen.run == run() && seen.row >= synced : seen.run != 0) return;
+  seen = {run(), counts ? synced : 0};
+  save_at_ = std::min(save_at_, context_.now + kSaveCursorsWithin);
+}
+
 void Partner::on(const Notices& notices) {
   const Run run = this->run();
   // Later rows will never be confirmed in the name of an earlier run. See Connections::poll().
   if (!catch_up_through_) catch_up_through_ = notices.synced;
   if (!third_through_ && third_ != 0 && notices.third == third_) third_through_ = notices.synced;
   if (!attested_through_ && notices.attests) attested_through_ = notices.last;
-  Cursor& seen = stored().seen;
-  if (seen.run != run || seen.row < notices.synced) {
-    seen = {run, notices.synced};
-    save_at_ = std::min(save_at_, context_.now + kSaveCursorsWithin);
-  }
+  note_end(notices.synced);
   if (notices.asked == taken_ && !copier_.is_full()) {
     taken_ = {run, notices.after};
     for (const Notices::Notice& notice : notices.records) take(notice);
@@ -227,6 +252,7 @@ void Partner::move_cursor() {
   const Cursor copied{taken_.run, copier_.first_owed().value_or(taken_.row)};
   stored().copied = copied;
   if (copied.row >= *catch_up_through_) caught_up_ = true;
+  if (has_copied(sound_through_)) copied_sound_disk_ = true;
   if (holds_pledge() || third().pledge().binds() || !has_copied(pledged_through_)) return;
   context_.journal.commit_meta().pledges[index()] = true;
   hurry();
@@ -240,7 +266,7 @@ void Partner::follow(Alarm& alarm) {
     link_.send(Follow{taken_, stored().seen, third_, context_.config.custody,
                       meta.custodies.of[index()], context_.is_resuming, this_release(),
                       context_.commons->finalised, context_.now - context_.started});
-    const bool is_behind = !caught_up_ || taken_.row < stored().seen.row;
+    const bool is_behind = !caught_up_ || taken_.row < end_;
     const bool is_pledging = is_heard() && pledge().binds() &&
                              !(pledge().is_given() && pledge().is_held() && third().is_silent());
     follow_at_ = context_.now + (is_behind || is_pledging ? kFollowAgainAfter : kFollowEvery);

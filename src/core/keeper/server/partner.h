@@ -34,6 +34,10 @@ class Partner {
   bool is_heard() const { return run() != 0 && !is_silent(); }
   const Posture& posture() const { return link_.their_posture(); }
   bool serves() const { return posture().serves && era_ == context_.era(); }
+  // See Posture. Neither counts in an earlier era than this server's.
+  bool is_sound() const { return posture().is_sound() && era_ >= context_.era(); }
+  bool holds_all() const { return posture().holds_all() && era_ >= context_.era(); }
+  bool runs_first_release() const { return releases_ && releases_->running == Release{}; }
   // Empty until the partner's present run has stated them.
   const std::optional<Releases>& releases() const { return releases_; }
   // The partner has calls of its own, which would all have to be reopened under this server's era.
@@ -45,6 +49,14 @@ class Partner {
 
   // This run has all that the partner had confirmed when it first heard of this run.
   bool is_caught_up() const { return caught_up_; }
+  // It has that from a disk that was sound at the time, and in this server's era.
+  bool has_copied_sound_disk() const {
+    return copied_sound_disk_ && sound_in_era_ == context_.era();
+  }
+  // It has that from the partner's present run, which holds all.
+  bool has_copied_all() const {
+    return holds_all() && has_copied_sound_disk() && has_copied(sound_through_);
+  }
   // The partner has attested that it holds all that this server confirmed with the third, and this
   // run has copied that.
   bool has_attested() const { return examined_ && has_copied(attested_through_); }
@@ -82,12 +94,15 @@ class Partner {
   void on(const auto& message) { copier_.on(message); }
   void examine_disk(const Cursor& seen);
   void compare_clocks(Duration uptime, Time written_after);
+  void note_end(RowId synced);
   void take(const Notices::Notice& notice);
   void answer(const Follow& follow);
   void tell(const Cursor& asked, Run third = 0);
   void end_runs_other_than(Run present);
   void follow_move();
   bool holds_pledge() const { return context_.journal.meta().pledges[index()]; }
+  Time lease_end() const { return Time{context_.journal.meta().leases.until[index()]}; }
+  void renew_lease(Time pledged_at);
   bool has_copied(const std::optional<RowId>& through) const;
   void move_cursor();
 
@@ -106,7 +121,9 @@ class Partner {
   // These describe the partner's journal.
   Cursor taken_;  // its notices up to here have been, or are being, acted on
   Cursor asked_;
+  RowId end_ = 0;
   std::optional<RowId> catch_up_through_;
+  std::optional<RowId> sound_through_;  // the same, from when its disk was known to be sound
   // How far the partner's journal must be copied to have, in turn, what it attested with, what it
   // had confirmed when it gave its pledge, and what it had confirmed when it heard of `third_`.
   std::optional<RowId> attested_through_;
@@ -114,6 +131,8 @@ class Partner {
   std::optional<RowId> third_through_;
   Run third_ = 0;
   bool caught_up_ = false;
+  bool copied_sound_disk_ = false;
+  Run sound_in_era_ = 0;
   Time known_at_ = kLongAgo;
   Time follow_at_ = kLongAgo;
   Time save_at_ = kNever;

@@ -27,6 +27,7 @@ PartnerLink::PartnerLink(ServerContext& context, size_t partner)
       challenge_(partner),
       heard_at_(context.now) {
   renew_challenge();
+  if (context.journal.meta().custodies.bound[partner]) note_pledge();
 }
 
 size_t PartnerLink::sender_of(ByteView datagram) {
@@ -45,8 +46,16 @@ std::optional<Posture> PartnerLink::overhear(const CipherSuite& suite, const Sec
   return std::nullopt;
 }
 
+void PartnerLink::note_pledge() {
+  context_.pledged_until[partner_] = opened_at_ + Pledge::kSurelyEnded;
+}
+
+bool PartnerLink::may_move(size_t server) const {
+  return context_.now >= context_.pledged_until[server];
+}
+
 void PartnerLink::store_placement(size_t server, uint64_t placement) {
-  if (placement > context_.journal.meta().placements.of[server])
+  if (placement > context_.journal.meta().placements.of[server] && may_move(server))
     context_.journal.commit_meta().placements.of[server] = placement;
 }
 
@@ -94,6 +103,7 @@ std::optional<PartnerMessage> PartnerLink::open(const Address& from, const Heade
       context_.send(from, seal(Greeting{}, 0, false));
     return std::nullopt;
   }
+  if (message->placement > stored_placement() && !may_move(partner_)) return std::nullopt;
   if (!is_known) {
     if (message->is_relayed) return std::nullopt;
     if (message->echo != challenge_) {
@@ -116,6 +126,13 @@ std::optional<PartnerMessage> PartnerLink::open(const Address& from, const Heade
   their_challenge_ = message->challenge;
   const bool is_for_this_run = message->your_run == context_.journal.run();
   const bool hears = is_for_this_run && !message->is_relayed && message->received > received_;
+  opened_at_ = context_.now;
+  if (pledge.is_given()) {
+    note_pledge();
+  } else if (is_for_this_run && message->your_pledge == pledge.number() &&
+             !message->holds_your_pledge) {
+    context_.pledged_until[partner_] = kLongAgo;
+  }
   if (hears) received_ = message->received;
   if (hears || !is_known) heard_at_ = context_.now;
   if (!is_for_this_run && !is_greeting) {
@@ -149,6 +166,7 @@ Bytes PartnerLink::seal(PartnerMessage::Body body, uint64_t echo, bool is_relaye
                                std::move(body),
                                context_.config.placement,
                                context_.journal.meta().placements};
+  if (pledge.is_given()) note_pledge();
   sent_at_[sealer_.next_number() % sent_at_.size()] = context_.now;
   return sealer_.seal(encode(Header{Type::kPartner, salt_}, context_.runs.server), encode(message));
 }

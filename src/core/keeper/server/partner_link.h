@@ -55,6 +55,8 @@ class PartnerLink {
   Bytes seal(PartnerMessage::Body body, uint64_t echo, bool is_relayed);
   void renew_challenge();
   uint64_t stored_placement() const { return context_.journal.meta().placements.of[partner_]; }
+  void note_pledge();
+  bool may_move(size_t server) const;
   void store_placement(size_t server, uint64_t placement);
 
   ServerContext& context_;
@@ -73,6 +75,7 @@ class PartnerLink {
   uint64_t their_challenge_ = 0;
   uint64_t received_ = 0;  // the newest datagram that the partner has received
   Time heard_at_;
+  Time opened_at_ = context_.now;   // of its latest datagram
   std::array<Time, 64> sent_at_{};  // by the numbers of the latest datagrams
 };
 

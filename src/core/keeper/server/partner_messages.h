@@ -128,6 +128,11 @@ struct Posture {
   bool takes_pledge = false;  // it sees the need, and its disk has worked since
   bool is_copy = false;       // see Trust::is_copy()
 
+  // As far as the server knows, its disk holds all that was ever confirmed in its place.
+  bool is_sound() const { return !is_copy && !is_distrusted; }
+  // It holds all that was confirmed in its era, since the other two have yet to go on without it.
+  bool holds_all() const { return is_sound() && (is_restored || began_alone); }
+
   friend bool operator==(const Posture&, const Posture&) = default;
   static void fields(auto& self, auto& codec) {
     codec.flags(self.serves, self.is_restored, self.is_distrusted, self.began_alone,

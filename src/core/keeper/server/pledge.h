@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "core/base/time.h"
+
 namespace lanternhall::keeper {
 
 // A server's promise to one partner that it will confirm nothing together with the third server.
@@ -10,6 +12,12 @@ namespace lanternhall::keeper {
 // everything that this server has confirmed, and so can attest that to this server's later runs.
 class Pledge {
  public:
+  // The holder attests for only so long after it last heard the pledge, and a server that may have
+  // given one takes no other machine in the holder's place until a little later. So a machine that
+  // has been left can never attest to an old disk.
+  static constexpr Duration kLease = 10min;
+  static constexpr Duration kSurelyEnded = kLease + 1min;
+
   // Each change has the next number, so that late datagrams undo nothing. A run begins at 0, which
   // leaves an earlier run's pledge as it is.
   using Number = uint64_t;

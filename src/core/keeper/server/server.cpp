@@ -20,10 +20,18 @@ constexpr RowId kRowsUnderWay = 512;
 constexpr size_t kMostUnwrittenBytes = 16'000'000;
 constexpr size_t kMostHeldReplies = 65'536;
 
+// Nobody answers in a group whose first server has yet to meet both partners, so that server may
+// still go back to being alone.
+bool has_joined_a_group(const Meta& meta) {
+  const auto is_met = [](const Meta::Partner& partner) { return partner.seen.run != 0; };
+  return meta.servers == kMaxServers &&
+         (!meta.began_alone || std::ranges::count_if(meta.partners, is_met) == kMaxServers - 1);
+}
+
 // Why this server must not use that disk, if it must not.
 std::optional<Condition> refusal_of(const Meta& meta, const ServerContext& context) {
   const ServerConfig& config = context.config;
-  if (meta.servers != kMaxServers) return std::nullopt;
+  if (!has_joined_a_group(meta)) return std::nullopt;
   if (!config.restore && (context.is_lone() || meta.server != config.server))
     return Condition::kMisplaced;
   if (context.is_lone() && !config.has_new_key) return Condition::kNeedsNewKey;
@@ -53,7 +61,6 @@ class Server::Parts {
     if (refusal_) return;
     context.send_to_host = std::bind_front(&Parts::send_to_host, this);
     context.has_visitors = std::bind_front(&Connections::has_any, &connections);
-    const bool is_empty = journal.meta().servers == 0;
     const Duration date = std::max(config.wall_clock, {});
     journal.chat_days = config.limits.chat_days;
     const RowId last_row = journal.meta().last;
@@ -64,22 +71,7 @@ class Server::Parts {
     set_time(now);
     context.records.save_the_idle();
     context.runs.of[config.server] = journal.run();
-    Meta& meta = journal.commit_meta();
-    meta.left_three = context.is_lone() && (meta.left_three || meta.servers == kMaxServers);
-    meta.went_on_alone = meta.went_on_alone && meta.left_three;
-    meta.is_superseded = meta.is_superseded && !config.restore;
-    // Three servers that grow from this one begin their placements again.
-    if (context.is_lone()) {
-      meta.placements = {};
-      meta.placed = 0;
-    }
-    if (meta.servers != context.servers()) meta.custodies = {};
-    meta.server = context.runs.server;
-    meta.servers = static_cast<uint8_t>(context.servers());
-    if (config.restore || (is_empty && context.is_lone())) meta.era = journal.run();
-    meta.distrusted = !context.is_lone() && !config.restore && (meta.distrusted || is_empty);
-    meta.is_restored = !context.is_lone() && (config.restore || meta.is_restored);
-    meta.began_alone = !config.restore && (meta.began_alone || (is_empty && context.is_lone()));
+    take_place();
     for (size_t index = 0; index < context.servers(); ++index) {
       if (index != config.server) partners_.emplace_back(context, index, partners_);
     }
@@ -114,8 +106,7 @@ class Server::Parts {
     if (former_partners_.count() > 1) return Condition::kOutnumbered;
     if (std::ranges::any_of(partners_, has_outgrown_this_release)) return Condition::kOutdated;
     if (journal.durable_batch() == 0) return Condition::kStarting;
-    return trust.may_answer() && trust.is_stored() && !trust.is_stranded() ? Condition::kServing
-                                                                           : Condition::kCatchingUp;
+    return trust.is_in_service() ? Condition::kServing : Condition::kCatchingUp;
   }
 
   void on_datagram(const Address& from, const Address& source, ByteView datagram) {
@@ -203,6 +194,31 @@ class Server::Parts {
   ActivityReader activity{context, partners_};
 
  private:
+  // Notes on the disk whether it is now alone or one of three, and what that start means for it.
+  void take_place() {
+    const ServerConfig& config = context.config;
+    const bool is_lone = context.is_lone();
+    Meta& meta = journal.commit_meta();
+    const bool is_empty = meta.servers == 0;
+    meta.left_three = is_lone && (meta.left_three || has_joined_a_group(meta));
+    meta.went_on_alone = meta.went_on_alone && meta.left_three;
+    meta.is_superseded = meta.is_superseded && !config.restore;
+    meta.began_alone =
+        !config.restore && (meta.began_alone || meta.servers == 1 || (is_empty && is_lone));
+    // Three servers that grow from this one begin afresh.
+    if (is_lone || meta.servers == 1) meta.partners = {};
+    if (is_lone) {
+      meta.placements = {};
+      meta.placed = 0;
+    }
+    if (meta.servers != context.servers()) meta.custodies = {};
+    meta.server = context.runs.server;
+    meta.servers = static_cast<uint8_t>(context.servers());
+    if (config.restore || (is_empty && is_lone)) meta.era = journal.run();
+    meta.distrusted = !is_lone && !config.restore && (meta.distrusted || is_empty);
+    meta.is_restored = !is_lone && (config.restore || meta.is_restored);
+  }
+
   // Others read these with each datagram, so they are written only if they differ.
   void share_with_other_shards() {
     Commons& commons = *context.commons;
@@ -211,20 +227,16 @@ class Server::Parts {
     if (auto& era = commons.outlived[context.shard]; era != meta.outlived) era = meta.outlived;
     if (auto& records = commons.records[context.shard]; records != meta.records)
       records = meta.records;
-    if (meta.distrusted && !std::exchange(was_distrusted_, true)) commons.distrusted = true;
   }
 
   void learn_from_other_shards() {
     for (const Run era : context.commons->eras) {
-      if (era <= context.era()) continue;
-      journal.commit_meta().era = era;
-      if (!journal.meta().distrusted) ++context.counters.times_forgotten;
+      if (era > context.era()) context.take_era(era);
     }
     for (const Run era : context.commons->outlived) {
       if (era > journal.meta().outlived) journal.commit_meta().outlived = era;
     }
-    if (context.commons->distrusted && !std::exchange(was_distrusted_, true))
-      journal.commit_meta().distrusted = true;
+    if (context.commons->found_old && !context.was_found_old) context.distrust_disk();
   }
 
   // Under overload, requests to create a call or to read one from its start wait. A call that is
@@ -411,7 +423,6 @@ class Server::Parts {
   std::deque<Partner> partners_;
   std::bitset<kMaxServers> former_partners_;  // that still serve
   Time save_calendar_at_ = context.started + kSaveCalendarEvery;
-  bool was_distrusted_ = false;  // in this run
 };
 
 Server::Server(const ServerConfig& config, Storage& storage, Output& output, Time now) {
@@ -557,6 +568,8 @@ ActivityBatch Server::read_activity(Time now) {
 void Server::acknowledge_activity(RowId through) { parts_->activity.acknowledge(through); }
 
 Condition Server::condition() const { return parts_->condition(); }
+
+bool Server::lacks_proof() const { return parts_->trust.lacks_proof(); }
 
 void Counters::add(const Counters& other) {
   for (const auto counter :

@@ -243,6 +243,8 @@ class Server {
   bool has_retired() const;
 
   Condition condition() const;
+  // All three servers are up, but too few have sound disks. Only the operator can end this wait.
+  bool lacks_proof() const;
   // The highest placement that this server is known to have had.
   uint64_t placement() const;
   Counters counters() const;

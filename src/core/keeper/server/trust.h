@@ -14,6 +14,12 @@ namespace lanternhall::keeper {
 // third. If this machine has seen every write since a run that was trusted, the disk cannot be old,
 // and the server resumes that run with either partner. models/keeper_pledges.pml checks these
 // rules.
+//
+// A disk that is empty, a copy or known to be old is not sound, and needs proof that it has
+// regained all that was confirmed in its place. Two sound partners are proof, and so is one that
+// holds all. That is a lone server that grows to three, a restored one, or the first of a new
+// group. Restoring and founding begin an era, in which earlier calls must be reopened.
+// models/keeper_disks.pml checks these rules.
 class Trust {
  public:
   Trust(ServerContext& context, std::deque<Partner>& partners);
@@ -23,11 +29,10 @@ class Trust {
   bool may_answer() const {
     return context_.is_trusted && !context_.journal.meta().distrusted && is_placed();
   }
-  // The decision to trust this run is on disk. Its answers must wait for that.
-  bool is_stored() const { return context_.journal.durable_batch() >= stored_in_.value_or(0); }
-  // This server and the one partner that it hears both answer, but a pledge to the third keeps them
-  // from forming a quorum.
-  bool is_stranded() const;
+  // It answers, and nothing that it knows of keeps its answers from counting.
+  bool is_in_service() const;
+  // See Server::lacks_proof().
+  bool lacks_proof() const;
   // Call this before a stop, so that the next run needs only one partner.
   void retire() { is_retiring_ = true; }
   bool has_retired() const;
@@ -45,8 +50,15 @@ class Trust {
   bool is_placed() const {
     return context_.is_lone() || context_.journal.meta().placed >= context_.config.placement;
   }
-  bool lacks_original() const;
-  bool is_whole() const;
+  bool is_sound() const { return !is_copy() && !context_.journal.meta().distrusted; }
+  bool is_caught_up() const { return std::ranges::all_of(partners_, &Partner::is_caught_up); }
+  bool may_be_the_origin(const Partner& partner) const;
+  bool has_proof() const;
+  bool is_stranded() const;
+  void end_distrust();
+  void found_group();
+  void pledge_to_origin(Partner& partner);
+  void give_up_holding_all();
   bool counts_with(const Partner& partner) const;
   void take_operators_word(Partner& partner);
   void take_attestation(Partner& partner);
@@ -60,9 +72,9 @@ class Trust {
 
   ServerContext& context_;
   std::deque<Partner>& partners_;
-  const Run first_era_ = context_.era();
   std::optional<BatchId> stored_in_;
   bool is_retiring_ = false;
+  bool has_pledged_to_origin_ = false;  // and may still be bound by that
   std::array<std::optional<BatchId>, kMaxServers>
       trial_batches_;  // by the partner that would pledge
 };
