@@ -380,9 +380,17 @@ void JsonView::show_stored(uint64_t before) {
   }
 }
 
+// A reader that names an index is told of every later one, even of those that a new identity may
+// not have.
+void JsonView::show_gap(uint64_t before) {
+  if (resumption_ && readers_index_ != 0 && before > readers_index_ + 1)
+    print(json_of(Forgotten{readers_index_ + 1, before - 1}));
+}
+
 void JsonView::show(const Applied& event) {
   show_stored(event.index);
   if (event.index <= readers_index_) return;
+  show_gap(event.index);
   if (resumption_) readers_index_ = event.index;
   print(json_of(event));
 }
@@ -390,6 +398,7 @@ void JsonView::show(const Applied& event) {
 void JsonView::show(Forgotten event) {
   show_stored(event.first);
   if (readers_index_ != 0 && event.last <= readers_index_) return;
+  show_gap(event.first);
   event.first = std::max(event.first, readers_index_ + 1);
   if (resumption_) readers_index_ = event.last;
   print(json_of(event));

@@ -38,6 +38,7 @@ class JsonView final : public View {
   void show(Forgotten event);
   void show(const StateChanged& event);
   void show_stored(uint64_t before);
+  void show_gap(uint64_t before);
   void show(const Acked& event);
   void show(const Refused& event);
   void show(const InviteReplaced& event);

@@ -54,6 +54,25 @@ TEST(KeepersList, TakesADemotedModeratorForAGuest) {
   EXPECT_THAT(call[1].applied(EventKind::kChat), IsEmpty());
 }
 
+TEST(KeepersList, ShutsOutAnAbsentModeratorWhoIsDemotedAfterANewInviteUntilHeHasThat) {
+  World call;
+  call.gather(2);
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kPromote, "m1")));
+  call[1].leave();
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kReplaceInvite)));
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kDemote, "m1")));
+  ASSERT_TRUE(call[0].is_acked(call[0].chat("about m1")));
+  call[0].leave();
+  call[1].start();
+  EXPECT_FALSE(call[1].connects()) << "with the old invite";
+  EXPECT_THAT(call[1].applied(EventKind::kChat), IsEmpty());
+  call[1].kill();
+  call[1].invite = call.newest_invite;
+  call[1].start();
+  ASSERT_TRUE(call[1].connects());
+  EXPECT_THAT(call[1].applied(EventKind::kChat), testing::SizeIs(1));
+}
+
 TEST(KeepersList, ForgetsWhomTheLedgerForgets) {
   World call;
   call.gather(2);

@@ -42,6 +42,45 @@ TEST_F(Audience, IsNotHeardNorAreItsNewcomersUntilOneIsGivenTheFloor) {
   EXPECT_FALSE(is_heard("di"));
 }
 
+class Floor : public Audience, public testing::WithParamInterface<bool> {
+ protected:
+  Floor() {
+    if (GetParam()) call.finalise_servers();
+    EXPECT_EQ(ask("ada", kWhoMaySpeak, "moderators"), "");
+    call.run_for(3s);
+  }
+
+  void let_bo_stand_in() {
+    leave("cy");
+    leave("ada");
+    ASSERT_TRUE(call.run_until([&] { return member("bo", "bo").moderator; }, 15s));
+  }
+};
+
+TEST_P(Floor, EndsWhenItsHolderIsDropped) {
+  ASSERT_EQ(ask("ada", kGiveFloor, "bo"), "");
+  call.kill("bo");
+  ASSERT_TRUE(call.run_until([&] { return member("bo").name.empty(); }, 40s));
+  come_back("bo");
+  EXPECT_FALSE(is_heard("bo"));
+}
+
+TEST_P(Floor, IsNotGivenToOneWhoHasLeft) {
+  leave("bo");
+  ASSERT_TRUE(call.settle());
+  EXPECT_EQ(ask("ada", kGiveFloor, "bo"), "no such member");
+  come_back("bo");
+  EXPECT_FALSE(is_heard("bo"));
+}
+
+TEST_P(Floor, IsNotTakenByAStandIn) {
+  let_bo_stand_in();
+  EXPECT_THAT(ask("bo", kGiveFloor, "bo"), HasSubstr("stand-in"));
+  EXPECT_THAT(call.peer("bo").meeting().floor, IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Rules, Floor, testing::Bool());
+
 TEST_F(Audience, AGuestWhoHasMissedTheOrderIsDroppedByTheOthers) {
   call.lose(Channel::kLog).to("bo");
   ASSERT_EQ(ask("ada", kWhoMaySpeak, "moderators"), "");

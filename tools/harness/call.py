@@ -103,12 +103,16 @@ class Call:
 
     # Members
 
+    def add_idle(self, name: str) -> Peer:
+        """A machine on which the caller launches the program."""
+        self.peers[name] = Peer(name, self.folder, self.network, self._pump, self._ledger)
+        return self.peers[name]
+
     def add(self, name: str | None = None, read_output: bool = True, **options: object) -> Peer:
         """The first peer starts the call and later ones join it. See also `settle`."""
         number = len(self.peers)
         name = name or name_of(number)
-        peer = Peer(name, self.folder, self.network, self._pump, self._ledger)
-        self.peers[name] = peer
+        peer = self.add_idle(name)
         defaults = {"region": f"region{number % REGIONS}", "uplink_kbps": UPLINK_KBPS}
         start = ["start", "--rendezvous", str(options.pop("servers", self._addresses()))]
         start += ["--council", self.council] if self.council else []

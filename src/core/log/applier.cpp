@@ -26,10 +26,19 @@ bool Applier::restore(const StoredSnapshot& snapshot) {
 }
 
 // A newcomer may have to apply the end of an earlier meeting, but is not shown who was there.
+// A member that the ledger has since forgotten is still shown all that followed its first join.
 Position Applier::hidden_through() {
-  if (replica_.ledger().device(replica_.id())) return 0;
+  const auto is_own_join = [this](const Entry& entry) {
+    return entry.kind == EntryKind::kJoin && entry.author.member == replica_.id();
+  };
+  if (was_known_ || replica_.ledger().device(replica_.id())) return 0;
+  if (replica_.any_uncommitted(is_own_join)) {
+    Ledger ahead = replica_.ledger();
+    while (!ahead.device(replica_.id()) && ahead.applied() < replica_.store.last())
+      ahead.apply(replica_.store.entry_at(ahead.applied() + 1));
+    if (const Device* own = ahead.device(replica_.id())) return own->reads_after;
+  }
   const Ledger& whole = replica_.whole_ledger();
-  if (const Device* own = whole.device(replica_.id())) return own->reads_after;
   return whole.in_session() ? whole.meeting_began() : whole.applied();
 }
 
@@ -46,42 +55,41 @@ void Applier::follow_snapshot() {
   exit_.stop(own->presence == Presence::kKicked ? Verdict::kKicked : Verdict::kLeft, true);
 }
 
-// A former member can still fetch the log, and must not be shown it unless it may come back. Only a
-// leader is sure to have all of it. Any other peer is answered by the host.
-bool Applier::lacks_grant() {
-  if (replica_.caught_up() || replica_.ledger().applied() >= replica_.commit()) return false;
-  const Ledger& whole = replica_.whole_ledger();
-  if (!whole.demands_grants() || whole.present(replica_.run())) return false;
-  const PeerConfig& config = replica_.context.config;
-  Entry join{.author = replica_.run(), .name = config.name, .key = replica_.transport.self().key};
-  join.grant = config.grant;
-  const Verdict verdict = whole.judge_grant(join, replica_.date_for_grants());
-  // The same account may be present on another device only because an old meeting has yet to be
-  // ended, so that verdict is not final.
-  if (verdict == Verdict::kAccepted || verdict == Verdict::kAccountPresent) return false;
-  if (role_.leader()) exit_.stop(verdict);
+// Only a leader is sure to have the whole log, in which the refusal may have been undone. Any other
+// peer is answered by the host, and asks the servers for the date in case its own is wrong.
+bool Applier::lacks_right() {
+  const Verdict verdict = replica_.own_right();
+  if (verdict == Verdict::kAccepted) return false;
+  if (role_.leader()) {
+    exit_.stop(verdict);
+  } else if (!replica_.keeper.servers_date()) {
+    replica_.keeper.open().stay_connected(true);
+  }
   return true;
 }
 
-void Applier::apply_committed() {
+bool Applier::is_ready() {
   // Nothing is applied before the first write. If this run crashed with an empty folder, the next
   // would look like a newcomer and skip events.
   if (LogStore& store = replica_.store; store.durable() == 0 && !role_.leader()) {
-    if (store.last() == 0) return;
+    if (store.last() == 0) return false;
     store.hurry();
     if (store.failing() && replica_.now() - replica_.started > kFirstWriteWithin) {
       exit_.stop(Verdict::kDiskFails);
     }
-    return;
+    return false;
   }
   follow_snapshot();
-  if (!role_.is_stopped() && lacks_grant()) return;
-  const Ledger& ledger = replica_.ledger();
+  if (!role_.is_stopped() && lacks_right()) return false;
   // A newcomer waits for its own join, which shows which events belong to an earlier meeting.
-  if (!replica_.caught_up() && ledger.applied() < replica_.commit() && !role_.leader() &&
-      replica_.host.age() < kHostIsGoneAfter && !replica_.whole_ledger().device(replica_.id())) {
-    return;
-  }
+  return replica_.caught_up() || replica_.ledger().applied() >= replica_.commit() ||
+         role_.leader() || replica_.host.age() >= kHostIsGoneAfter ||
+         replica_.whole_ledger().device(replica_.id());
+}
+
+void Applier::apply_committed() {
+  if (!is_ready()) return;
+  const Ledger& ledger = replica_.ledger();
   // A committed event comes again at its index even if this disk loses it, so a failing disk delays
   // nothing. A working one is waited for, so that this folder can later expose a voter's old copy.
   const Position through = replica_.store.secure(replica_.applicable(), alarm_);
@@ -100,6 +108,7 @@ void Applier::apply_committed() {
         replica_.store.term_at(ledger.applied() + 1) <= replica_.held_at_start.term;
     const auto silenced = unmutes ? ledger.roster().all_silenced() : std::vector<MemberId>{};
     const DoorState door = ledger.door();
+    was_known_ |= ledger.device(replica_.id()) != nullptr;
     Outcome outcome = replica_.apply(entry);
     if (outcome.event) outcome.event->was_foretold = outbox_.waiting_orders().has_told_of(entry);
     const bool is_hidden = ledger.applied() <= hidden;
@@ -182,6 +191,8 @@ void Applier::carry_out(const Entry& entry, const Outcome& outcome) {
     // this peer.
     if (about_self && replica_.caught_up()) return exit_.stop(Verdict::kKicked, true);
     guests_.publish();
+  } else if (outcome.forgotten == replica_.id() && replica_.caught_up()) {
+    return exit_.stop(Verdict::kDeviceForgotten, true);
   } else if (entry.kind == EntryKind::kJoin) {
     on_join_applied(entry.author);
   } else if (entry.kind == EntryKind::kLeave && this_run) {
@@ -239,7 +250,7 @@ bool Applier::mutes_own_microphone(const Entry& entry, const Outcome& outcome) c
   if (entry.kind != EntryKind::kMuteAll) return false;
   // A run that was dropped comes back with its microphone as it was.
   const Device* own = replica_.ledger().device(replica_.id());
-  return own && !own->member.moderator &&
+  return own && !own->member.chairs() && entry.author.member != replica_.id() &&
          (replica_.caught_up() || own->presence == Presence::kPresent);
 }
 

@@ -39,7 +39,8 @@ class Applier {
  private:
   Position hidden_through();
   void follow_snapshot();
-  bool lacks_grant();
+  bool lacks_right();
+  bool is_ready();
   void carry_out(const Entry& entry, const Outcome& outcome);
   void on_join_applied(const RunId& run);
   void follow_deletion(const Entry& order);
@@ -60,6 +61,7 @@ class Applier {
   Alarm& alarm_;
   UnseenLimit unseen_limit_;
   bool has_shown_events_ = false;
+  bool was_known_ = false;  // the ledger has had this member, though it may have forgotten it
 };
 
 }  // namespace lanternhall::control

@@ -109,7 +109,7 @@ class ControlLog {
   control::TransferRecord transfers_{replica_};
   control::Follower follower_{replica_, fetcher_, transfers_};
   control::MeetingBoundary boundary_{replica_};
-  control::KeeperElection keeper_election_{replica_, boundary_};
+  control::KeeperElection keeper_election_{replica_, boundary_, [this] { return joiner_.knock(); }};
   control::DistanceReporter distances_{replica_};
   control::GuestList guests_{replica_};
   control::Joiner joiner_{replica_, guests_};

@@ -72,6 +72,7 @@ std::optional<Device> Replay::run(const StoredState& stored, std::vector<StoredS
   Context context{.driver = offline, .random = Random(0)};
   Ledger ledger(offline);
   bool in_doubt = false;
+  bool was_stranger = true;  // the ledger may forget the member, but its folder keeps what it saw
   starts.emplace(starts.begin());
   starts.push_back(stored.snapshot);
   for (const StoredSnapshot& start : starts) {
@@ -88,7 +89,7 @@ std::optional<Device> Replay::run(const StoredState& stored, std::vector<StoredS
     const LogStore store(context, stretch_after(start, stored));
     while (store.failure().empty() && ledger.applied() < std::min(store.last(), through)) {
       const Entry entry = store.entry_at(ledger.applied() + 1);
-      const bool was_stranger = ledger.device(member) == nullptr;
+      was_stranger &= ledger.device(member) == nullptr;
       const std::optional<Event> event = apply(ledger, entry);
       if (on_grant && entry.kind == EntryKind::kJoin && entry.author.member == member)
         on_grant(entry.grant);

@@ -27,6 +27,12 @@ bool Ledger::may_speak(MemberId member) const {
   return found && found->member.chairs();
 }
 
+Verdict Ledger::judge_floor(const Member& author, const Device& target) {
+  if (target.presence != Presence::kPresent) return Verdict::kNoSuchMember;
+  return author.stand_in && target.member.id == author.id ? Verdict::kBeyondStandIn
+                                                          : Verdict::kAccepted;
+}
+
 MeetingState Ledger::meeting() const {
   const auto names_of = [this](const auto& members) {
     std::vector<std::string> names;
@@ -90,10 +96,7 @@ Applied Ledger::apply_to_meeting(const Entry& request, const Device& author) {
       if (rules_ > Rules::kFirst) devices_[subject.id].microphone_muted = applied_;
       return event_about(EventKind::kMuteMicrophone, subject.id, subject.name);
     case EntryKind::kMuteAll:
-      for (auto& [id, each] : devices_) {
-        if (rules_ > Rules::kFirst && each.may_be_running() && !each.member.moderator)
-          each.microphone_muted = applied_;
-      }
+      mute_microphones(author);
       return event(EventKind::kMuteAll);
     case EntryKind::kWhoMayChat:
       proceedings_.only_moderators_chat = on;
@@ -108,7 +111,9 @@ Applied Ledger::apply_to_meeting(const Entry& request, const Device& author) {
       proceedings_.floor.clear();
       return event(EventKind::kWhoMaySpeak, kWhoMayWords[request.setting]);
     case EntryKind::kGiveFloor:
-      proceedings_.floor.insert(subject.id);
+      // Under earlier rules such an order has its event, but gives nothing.
+      if (judge_floor(author.member, *device(subject.id)) == Verdict::kAccepted)
+        proceedings_.floor.insert(subject.id);
       proceedings_.set_hand(subject.id, false);
       return event_about(EventKind::kGiveFloor, subject.id, subject.name);
     case EntryKind::kTakeFloor:
@@ -138,6 +143,16 @@ Applied Ledger::apply_to_meeting(const Entry& request, const Device& author) {
       return event_about(EventKind::kTurnAway, request.targets[0], request.name);
     default:
       return event(EventKind::kPost, request.text);
+  }
+}
+
+// Earlier rules spare a stand-in, although it is a guest.
+void Ledger::mute_microphones(const Device& author) {
+  for (auto& [id, each] : devices_) {
+    const bool is_spared =
+        rules_ < Rules::kFourth ? each.member.moderator : each.member.chairs() || &each == &author;
+    if (rules_ > Rules::kFirst && each.may_be_running() && !is_spared)
+      each.microphone_muted = applied_;
   }
 }
 

@@ -5,20 +5,13 @@
 namespace lanternhall::control {
 namespace {
 
-constexpr size_t kMostAccounts = 1024;
+constexpr size_t kMostDevices = 1024;
 constexpr size_t kMostFormerNames = 1024;
 constexpr size_t kMostReplacedRuns = 256;
 constexpr size_t kMostRefusedRuns = 256;
 constexpr uint8_t kRulesFollow = 128;  // in a snapshot's byte for the door
 
-bool lasts_for_a_meeting(EntryKind kind) {
-  using enum EntryKind;
-  return kind == kMute || kind == kWhoMayChat || kind == kWhoMayShare || kind == kWhoMaySpeak ||
-         kind == kWhoMayRecord;
-}
-
-// Why someone is not let in, or may not stay.
-Reason explain_exclusion(Verdict verdict) {
+Reason explain_grant(Verdict verdict) {
   switch (verdict) {
     case Verdict::kNeedsGrant:
       return plainly("this meeting needs a grant. Sign in where you were invited to it");
@@ -26,6 +19,12 @@ Reason explain_exclusion(Verdict verdict) {
       return plainly("the grant was not signed by this call's owner");
     case Verdict::kGrantExpired:
       return plainly("the grant has expired. Sign in again");
+    case Verdict::kGrantOutdated:
+      return plainly(
+          "this moderator's grant was not issued after the account's removal or demotion. Sign in "
+          "again");
+    case Verdict::kDeviceForgotten:
+      return plainly("the call has forgotten this device while it was away. Join again");
     case Verdict::kOtherAccount:
       return plainly("this device has been in the call under another account");
     case Verdict::kAccountBanned:
@@ -34,6 +33,14 @@ Reason explain_exclusion(Verdict verdict) {
       return plainly(
           "this account is in the meeting on another device. Leave there first, or wait half a "
           "minute if that one has stopped");
+    default:
+      return "refused by the host";
+  }
+}
+
+// Why someone is not let in, or may not stay.
+Reason explain_exclusion(Verdict verdict) {
+  switch (verdict) {
     case Verdict::kLocked:
       return {Cause::kKeptOut, "the meeting is locked. Ask a moderator to unlock it"};
     case Verdict::kLobbyFull:
@@ -91,7 +98,7 @@ Reason explain_exclusion(Verdict verdict) {
       return {Cause::kJoinedElsewhere,
               "another process has joined the call with this identity, and took its place"};
     default:
-      return "refused by the host";
+      return explain_grant(verdict);
   }
 }
 
@@ -197,6 +204,20 @@ std::optional<TransferTicket> Ledger::crown_of(MemberId member) const {
 }
 
 const Device* Ledger::target_of(const Entry& order) const {
+  const Device* named = named_by(order);
+  if (!named || !named->is_retired || rules_ < Rules::kFourth || order.kind == EntryKind::kUnban ||
+      (order.kind == EntryKind::kDemote && named->member.appointed()))
+    return named;
+  // The person has changed device since the order was given. It follows them, unless the keeper
+  // would need a signature that names the new one.
+  const Device* latest = device_of(named->member.account);
+  const bool changes_role = order.kind == EntryKind::kKick || order.kind == EntryKind::kDemote;
+  const bool needs_signature =
+      order.kind == EntryKind::kPromote || (changes_role && latest->member.appointed());
+  return needs_signature || latest->presence == Presence::kKicked ? nullptr : latest;
+}
+
+const Device* Ledger::named_by(const Entry& order) const {
   if (order.names_account) {
     const Device* device = device_of(order.name);
     const bool fits =
@@ -225,20 +246,22 @@ const Device* Ledger::target_of(const Entry& order) const {
 
 bool Ledger::is_owed_invite(MemberId member) const {
   const Device* found = device(member);
-  return found && found->presence != Presence::kKicked &&
-         (found->keeps_name() || present_at_replacement_.contains(member));
+  return found && !found->is_shut_out() &&
+         (!found->is_former_guest() || present_at_replacement_.contains(member));
 }
 
 bool Ledger::has_lapsed(MemberId member) const {
-  const Device* found = device(member);
-  return secret_ && found && found->presence == Presence::kLeft && !is_owed_invite(member) &&
+  const Device* found = secret_ ? device(member) : nullptr;
+  return found && found->is_former_guest() && !present_at_replacement_.contains(member) &&
          !gone_since_replacement_.contains(member);
 }
 
-bool Ledger::may_read(MemberId member) const {
+bool Ledger::is_stranger(MemberId member) const {
   const Device* found = device(member);
-  return found && found->presence != Presence::kKicked && !has_lapsed(member);
+  return !found || found->is_barred || has_lapsed(member);
 }
+
+bool Ledger::may_read(MemberId member) const { return !is_stranger(member) && !is_kicked(member); }
 
 Position Ledger::left_to_keeper(MemberId member) const {
   const Device* found = device(member);
@@ -269,7 +292,8 @@ Verdict Ledger::judge_join(const Entry& join) const {
     return Verdict::kOutOfTurn;
   if (known && join.number != known->incarnation) return Verdict::kStaleIncarnation;
   if (join.name.empty()) return Verdict::kBadName;
-  if (const Verdict verdict = judge_grant(join); verdict != Verdict::kAccepted) return verdict;
+  if (const Verdict verdict = judge_grant(join, rules_); verdict != Verdict::kAccepted)
+    return verdict;
   if (known && known->presence == Presence::kPresent) {
     return known->member.name == join.name ? Verdict::kAccepted : Verdict::kOtherName;
   }
@@ -303,32 +327,46 @@ Verdict Ledger::judge(const Entry& entry) const {
   if (is_of_vote(entry.kind)) return judge_voting(entry, *author);
   if (entry.payload.size() > kMaxTitleBytes) return Verdict::kMalformed;
   if (!has_target(entry.kind)) return Verdict::kAccepted;
-  if (answers_visitor(entry.kind)) return judge_answer(entry);
-  const Device* target = target_of(entry);
-  if (entry.kind == EntryKind::kUnban) return target ? Verdict::kAccepted : Verdict::kNotBanned;
+  return answers_visitor(entry.kind) ? judge_answer(entry) : judge_target(entry, *author);
+}
+
+Verdict Ledger::judge_target(const Entry& order, const Device& author) const {
+  using enum EntryKind;
+  const Device* target = target_of(order);
+  if (order.kind == kUnban) return target ? Verdict::kAccepted : Verdict::kNotBanned;
   if (!target) return Verdict::kNoSuchMember;
-  if (entry.kind == EntryKind::kPromote && target->member.relay_only) return Verdict::kOnlyRelays;
-  if (!entry.targets.empty() && !entry.names_account) {
+  if (order.kind == kPromote && target->member.relay_only) return Verdict::kOnlyRelays;
+  if (!order.targets.empty() && !order.names_account) {
     // If the name has passed to someone else, the author may have meant the new holder, or the
     // event could be read as being about them. Only an author who saw the rename has made sure that
     // a former name had no new holder.
-    const bool in_doubt = entry.name == target->member.name
-                              ? lost_their_names_.contains(target->member.id)
-                              : !entry.follows_name || roster_.find(entry.name) != nullptr;
+    const Member& named = named_by(order)->member;
+    const bool in_doubt = order.name == named.name
+                              ? lost_their_names_.contains(named.id)
+                              : !order.follows_name || roster_.find(order.name) != nullptr;
     if (in_doubt) return Verdict::kNamePassedOn;
   }
-  if (author->member.stand_in && target->member.chairs()) return Verdict::kBeyondStandIn;
-  if (entry.kind == EntryKind::kKick && author->member.by_grant && target->member.appointed())
+  if (author.member.stand_in && target->member.chairs()) return Verdict::kBeyondStandIn;
+  if (rules_ >= Rules::kFourth && order.kind == kGiveFloor)
+    return judge_floor(author.member, *target);
+  // Its author demotes the person's other devices first, and may not have known of them all.
+  if (rules_ >= Rules::kFourth && (order.kind == kKick || order.kind == kDemote) &&
+      !target->is_retired && (target != &author || order.kind == kDemote) &&
+      !person_of(*target).promoted_besides(target).empty()) {
+    const Verdict verdict = judge_other_devices(author.member, *target);
+    return verdict == Verdict::kAccepted ? Verdict::kOverruled : verdict;
+  }
+  if (order.kind == kKick && author.member.by_grant && target->member.appointed())
     return Verdict::kBeyondGrant;
-  if (entry.kind == EntryKind::kDemote) {
+  if (order.kind == kDemote) {
     if (target->member.id == owner_) return Verdict::kOwnerStays;
     return target->member.chairs() ? Verdict::kAccepted : Verdict::kIsGuest;
   }
-  if (entry.kind == EntryKind::kKick && target != author && target->member.id == owner_)
+  if (order.kind == kKick && target != &author && target->member.id == owner_)
     return Verdict::kOwnerStays;
-  if (target != author) return Verdict::kAccepted;
-  if (entry.kind == EntryKind::kKick) return Verdict::kOwnKick;
-  const bool frees_itself = entry.kind == EntryKind::kUnmute && bound_.contains(author->member.id);
+  if (target != &author) return Verdict::kAccepted;
+  if (order.kind == kKick) return Verdict::kOwnKick;
+  const bool frees_itself = order.kind == kUnmute && bound_.contains(author.member.id);
   return frees_itself ? Verdict::kOwnMute : Verdict::kAccepted;
 }
 
@@ -365,7 +403,7 @@ Outcome Ledger::apply_undated(const Entry& entry) {
     if (entry.kind == EntryKind::kStoppedWaiting) {
       lobby_.give_up(entry.author);
     } else if (door() == DoorState::kLobby && !device(entry.author.member)) {
-      lobby_.enter(entry.author, entry.name, entry.number == 1);
+      lobby_.enter(entry.author, entry.name, entry.number == 1, entry.time_ms);
     }
     return {};
   }
@@ -397,6 +435,7 @@ Outcome Ledger::apply_undated(const Entry& entry) {
   if (rules_ >= Rules::kThird && in_session() && !has_said_goodbye(expired.member.id) &&
       !expired.member.is_service)
     owe_goodbye_.insert(expired.member.id);
+  expired.gone_ms = entry.time_ms;
   remove(expired, Presence::kExpired);
   return {Verdict::kAccepted, expired.member.id, next_event(EventKind::kLeave, expired)};
 }
@@ -412,11 +451,18 @@ void Ledger::apply_council(const Entry& entry) {
   summary_.seating.policy = in_force;
   if (entry.rules > rules_) {
     if (rules_ < Rules::kThird && entry.rules >= Rules::kThird) begin_judging_orders();
+    if (rules_ < Rules::kFourth && entry.rules >= Rules::kFourth) begin_fourth_rules();
     rules_ = entry.rules;
     suspended_.clear();
     end_meeting_if_empty();
   }
   if (entry.begins_meeting) apply_mark(entry);
+}
+
+// A peer that started from a snapshot of release 0.6.0 does not know where anyone left, so no other
+// may go by that.
+void Ledger::begin_fourth_rules() {
+  for (auto& [id, device] : devices_) device.gone_at = device.incarnation;
 }
 
 Outcome Ledger::apply_join(const Entry& join) {
@@ -443,7 +489,10 @@ Outcome Ledger::apply_join(const Entry& join) {
   said_goodbye_.erase(join.author.member);
   joined.member.moderator |= creator || joined.member.id == owner_;
   joined.member.is_service = join.is_service;
+  joined.is_barred = false;
+  joined.known_rules = join.known_rules;
   orders_await_people_ &= join.is_service;
+  const std::string last_account = joined.member.account;
   outcome.forgotten = apply_grant(join, joined);
   joined.member.muted |= join.follows_name;
   if (join.binds) bound_.insert(joined.member.id);
@@ -460,6 +509,9 @@ Outcome Ledger::apply_join(const Entry& join) {
   joined.key = join.key;
   joined.incarnation = applied_;
   joined.presence = Presence::kPresent;
+  joined.is_retired = false;
+  note_latest_device(joined.member.account);
+  if (last_account != joined.member.account) note_latest_device(last_account);
   publish(joined);
   if (!restarted) {
     outcome.event = next_event(EventKind::kJoin, joined);
@@ -467,7 +519,7 @@ Outcome Ledger::apply_join(const Entry& join) {
     outcome.event = next_event(EventKind::kRecording, joined);
     outcome.event->text = kSwitchWords[0];
   }
-  if (devices_.size() > kMostAccounts && outcome.forgotten == kNobody)
+  if (devices_.size() > kMostDevices && outcome.forgotten == kNobody)
     outcome.forgotten = forget_longest_gone();
   return outcome;
 }
@@ -544,13 +596,14 @@ void Ledger::remove(Device& device, Presence why) {
   if (device.member.stand_in) end_stand_in();
   if (secret_ && roster_.find(device.member.id)) gone_since_replacement_.insert(device.member.id);
   proceedings_.set_hand(device.member.id, false);
+  proceedings_.floor.erase(device.member.id);
   if (why != Presence::kExpired) {
     proceedings_.set_recording(device.member.id, false);
-    proceedings_.floor.erase(device.member.id);
     owe_goodbye_.erase(device.member.id);
   }
   said_goodbye_.erase(device.member.id);
   device.presence = why;
+  device.gone_at = applied_;
   const bool was_present = roster_.find(device.member.id) != nullptr;
   publish(device);
   end_meeting_if_empty(was_present && !device.member.is_service);
@@ -570,6 +623,9 @@ Outcome Ledger::apply_carried_kick(MemberId member) {
 Outcome Ledger::apply_refusal(const Entry& refusal) {
   if (refused_.size() == kMostRefusedRuns) refused_.erase(refused_.begin());
   refused_.push_back({refusal.author, static_cast<Verdict>(refusal.number)});
+  if (const Device* known = device(refusal.author.member);
+      known && refused_.back().why == Verdict::kAccountBanned && !roster_.find(known->member.id))
+    devices_[known->member.id].is_barred = true;
   return {};
 }
 
@@ -585,8 +641,8 @@ Outcome Ledger::apply_request(const Entry& request) {
 Outcome Ledger::carry_out(const Entry& request) {
   Device& author = devices_[request.author.member];
   Outcome outcome;
-  orders_await_people_ |=
-      lasts_for_a_meeting(request.kind) && author.member.is_service && !roster_.has_people();
+  orders_await_people_ |= traits_of(request.kind).lasts == Lasts::kAsLimitsDo &&
+                          author.member.is_service && !roster_.has_people();
   const bool changes_role = request.kind == EntryKind::kKick || request.kind == EntryKind::kPromote;
   warrants_.note(request, author.key, changes_role && target_of(request)->member.appointed());
   if (request.kind >= EntryKind::kPost && request.kind != EntryKind::kDemote) {
@@ -621,7 +677,7 @@ Outcome Ledger::carry_out(const Entry& request) {
     case EntryKind::kKick:
       outcome.event = next_event(EventKind::kKick, author);
       outcome.event->target_was_present = roster_.find(subject.member.id) != nullptr;
-      remove(subject, Presence::kKicked);
+      ban(subject, request);
       break;
     case EntryKind::kPromote:
       subject.member.moderator = true;
@@ -633,6 +689,7 @@ Outcome Ledger::carry_out(const Entry& request) {
     case EntryKind::kUnban:  // it is then like any guest who has said goodbye
       subject.member.moderator = subject.member.by_grant = false;
       subject.presence = Presence::kLeft;
+      subject.gone_at = applied_;
       break;
     default:
       apply_muting(request, author, subject);
@@ -729,15 +786,16 @@ void Ledger::publish(const Device& device) {
   }
 }
 
-// Forgets one former member. It is never one whom an order still concerns, and those who said
-// goodbye go first.
+// Forgets one former member. It is never one whom an order still concerns, and it is the one who
+// left first. Under earlier rules, all who said goodbye went before any who were dropped.
 MemberId Ledger::forget_longest_gone() {
   const auto claim = [this](const auto& each) {
     const Device& device = each.second;
     const bool gone = device.presence == Presence::kLeft || device.presence == Presence::kExpired;
     const bool needed = !gone || device.member.muted || device.member.appointed() ||
                         (deed_ && each.first == deed_->founder);
-    return std::tuple(needed, device.presence, device.incarnation);
+    return rules_ >= Rules::kFourth ? std::tuple(needed, Presence::kLeft, device.gone_at)
+                                    : std::tuple(needed, device.presence, device.incarnation);
   };
   const auto weakest = std::ranges::min_element(devices_, {}, claim);
   if (std::get<0>(claim(*weakest))) return kNobody;
@@ -749,13 +807,13 @@ MemberId Ledger::forget_longest_gone() {
 void Ledger::forget(MemberId member) {
   for (std::set<MemberId>* members :
        {&lost_their_names_, &present_at_replacement_, &gone_since_replacement_, &owe_goodbye_,
-        &bound_, &outdated_mutes_, &proceedings_.floor})
+        &bound_, &outdated_mutes_})
     members->erase(member);
   last_mutes_.erase(member);
   crowns_.erase(member);
   proceedings_.set_recording(member, false);
   std::erase(roster_.silenced_, member);
-  devices_.erase(member);
+  note_latest_device(devices_.extract(member).mapped().member.account);
 }
 
 StoredSnapshot Ledger::snapshot(Term term) const {
@@ -766,7 +824,7 @@ StoredSnapshot Ledger::snapshot(Term term) const {
             proceedings_.floor.size() * sizeof(MemberId)) /
                kRoomForEach +
            1;
-  items += recent_orders_.encode().size() / kRoomForEach + 1;
+  items += (recent_orders_.encode().size() + encode_absences().size()) / kRoomForEach + 1;
   StoredSnapshot snapshot{
       applied_,
       Bytes(items * kRoomForEach + retired_secrets_.size() * sizeof(Secret) + sizeof(Lineage))};
@@ -830,8 +888,9 @@ void Ledger::write_additions(Writer& out) const {
   }
   const Bytes grants = encode_grants();
   const Bytes vote = vote_ ? vote_->encode() : Bytes{};
+  const Bytes absences = encode_absences();
   const Bytes recent = recent_orders_.encode();
-  const std::array<ByteView, 5> blobs{orders, keys, grants, vote, recent};
+  const std::array<ByteView, 6> blobs{orders, keys, grants, vote, absences, recent};
   const std::string_view title = title_;
   Encoder{out}.extensions(
       extension<1>(deed_), extension<2>(owner_), extension<15>(owe_goodbye_),
@@ -840,7 +899,7 @@ void Ledger::write_additions(Writer& out) const {
       extension<92>(demands_grants_), extension<93>(proceedings_.speech_limited_by),
       extension<94>(proceedings_.only_moderators_record), extension<95>(proceedings_.floor),
       extension<96>(title), extension<97>(blobs[3]), extension<98>(orders_await_people_),
-      extension<110>(blobs[4]));
+      extension<100>(blobs[4]), extension<110>(blobs[5]));
 }
 
 void Ledger::read_additions(Reader& in) {
@@ -898,13 +957,17 @@ void Ledger::read_additions(Reader& in) {
   warrants_.read(in);
   for (auto& [id, device] : devices_) Decoder{in}(device.microphone_muted);
   Decoder{in}(chat_days_);
-  if (rules_ < Rules::kThird) return;
+  if (rules_ >= Rules::kThird) read_extensions(in);
+}
+
+void Ledger::read_extensions(Reader& in) {
   ByteView orders;
   ByteView keys;
   std::set<MemberId> relays;
   ByteView grants;
   ByteView vote;
   ByteView recent;
+  ByteView absences;
   std::string_view title;
   Decoder{in}.extensions(
       extension<1>(deed_), extension<2>(owner_), extension<15>(owe_goodbye_),
@@ -913,15 +976,18 @@ void Ledger::read_additions(Reader& in) {
       extension<92>(demands_grants_), extension<93>(proceedings_.speech_limited_by),
       extension<94>(proceedings_.only_moderators_record), extension<95>(proceedings_.floor),
       extension<96>(title), extension<97>(vote), extension<98>(orders_await_people_),
-      extension<110>(recent));
+      extension<100>(absences), extension<110>(recent));
   if (!recent_orders_.decode(recent)) in.fail();
+  // Release 0.6.0 kept the floor for those who had gone.
+  std::erase_if(proceedings_.floor, [this](MemberId member) { return !roster_.find(member); });
   for (auto& [id, device] : devices_) {
     device.member.relay_only = relays.contains(id);
     if (device.member.relay_only) publish(device);
   }
   title_ = title;
   if (!vote.empty()) vote_ = voting::Vote::decode(vote);
-  if (!restore_grants(grants) || vote.empty() == vote_.has_value()) in.fail();
+  if (!restore_absences(absences) || !restore_grants(grants) || vote.empty() == vote_.has_value())
+    in.fail();
   if (!judged_orders_.decode(orders) || !restore_keys_of_absent_moderators(keys)) in.fail();
 }
 

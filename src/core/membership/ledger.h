@@ -9,6 +9,7 @@
 #include "core/membership/grant.h"
 #include "core/membership/judged_orders.h"
 #include "core/membership/lobby.h"
+#include "core/membership/person.h"
 #include "core/membership/proceedings.h"
 #include "core/membership/recent_orders.h"
 #include "core/membership/roster.h"
@@ -77,48 +78,17 @@ enum class Verdict : uint8_t {
   kMayNotVote,
   kMalformed,
   kDiskFails,
+  kGrantOutdated,
+  kDeviceForgotten,
 };
 
 Reason explain(Verdict verdict);
-
-enum class Presence : uint8_t { kPresent, kLeft, kExpired, kKicked };
 
 // Once a meeting is over its members can only leave, and nobody joins until all of them have.
 enum class Sitting : uint8_t {
   kInSession,
   kEnded,   // by a moderator
   kLapsed,  // all have gone, or there has been no host for long
-};
-
-// What the ledger knows of one identity. It is kept after the member has gone, so that its name,
-// rights, mutes and kicks outlast an absence.
-struct Device {
-  Member member;
-  BootId boot{};
-  PublicKey key{};
-  Position incarnation = 0;
-  uint64_t last_request = 0;
-  Presence presence = Presence::kPresent;
-  uint64_t lines = 0;             // how many lines of chat that run has written
-  Position reads_after = 0;       // where the meeting that first admitted it began
-  Position microphone_muted = 0;  // where that run was last told to switch its microphone off
-  uint64_t demoted_ms = 0;        // only a grant that was issued later makes it a moderator
-
-  static void fields(auto& self, auto& codec) {
-    codec(self.member.id, self.member.moderator, self.member.muted, self.boot, self.incarnation,
-          self.last_request, self.presence);
-    if (self.presence == Presence::kPresent) codec(self.key);
-    codec.require(self.presence <= Presence::kKicked);
-  }
-  // The member is an appointed moderator, and not a stand-in. It need not be present.
-  bool is_appointed() const { return member.appointed() && presence != Presence::kKicked; }
-  bool may_be_running() const {
-    return presence == Presence::kPresent || presence == Presence::kExpired;
-  }
-  // Only a guest who says goodbye gives up its name. Anyone else may be back at any moment.
-  bool keeps_name() const {
-    return presence == Presence::kLeft ? member.appointed() : presence != Presence::kKicked;
-  }
 };
 
 // A name that a member had before it came back under another.
@@ -238,11 +208,17 @@ class Ledger {
   // The call demands grants, so a kicked person cannot return under a new identity, and strangers
   // need no new code.
   bool kick_leaves_door_open() const { return demands_grants_ && !invite_code_; }
-  // The identity with which that account of a grant last joined, or one of its identities that is
-  // banned.
+  Person person(std::string_view account) const;
+  Person person_of(const Device& device) const;
+  // The device on which that account is banned, or else the one with which it last joined.
   const Device* device_of(std::string_view account) const;
-  // Members' clocks differ, so only the host passes a `date`, and no stored verdict depends on it.
-  Verdict judge_grant(const Entry& join, Duration date = {}) const;
+  // The part of a join's verdict that concerns its grant, under the latest rules.
+  Verdict judge_grant(const Entry& join) const { return judge_grant(join, Rules::kLatest); }
+  // What a host makes of that grant at `date`, if the run has been out of touch for `absence`. That
+  // is stricter than any stored verdict, which may depend on no clock.
+  Verdict judge_grant_at_door(const Entry& join, Duration date, Duration absence) const;
+  // Whether that author may kick or demote the person on the other devices of that target too.
+  Verdict judge_other_devices(const Member& author, const Device& target) const;
   const std::optional<voting::Vote>& vote() const { return vote_; }
   std::span<const Warrant> warrants() const { return warrants_.all(); }
   // The device, if this very run of the member is in the call.
@@ -298,9 +274,11 @@ class Ledger {
   }
   // The member is entitled to the present invite, although it may hold an earlier one.
   bool is_owed_invite(MemberId member) const;
-  // The member is a guest who said goodbye before the invite was replaced.
+  // The member was a former guest when the invite was replaced.
   bool has_lapsed(MemberId member) const;
-  // The member has been in the call, has not been kicked and has not lapsed. A lapsed guest may not
+  // The member must show the invite as a newcomer does: it is unknown, has lapsed or is barred.
+  bool is_stranger(MemberId member) const;
+  // The member has been in the call, is not shut out and has not lapsed. A lapsed guest may not
   // read, because the log holds the new secret.
   bool may_read(MemberId member) const;
   // A member that has just been removed from the call may still be sent the log up to its removal.
@@ -315,6 +293,8 @@ class Ledger {
   bool may_chat(MemberId member) const;
   bool may_share(MemberId member) const;
   bool may_speak(MemberId member) const;
+  // Only a member on the roster holds the floor, and a stand-in may not take it for itself.
+  static Verdict judge_floor(const Member& author, const Device& target);
   // The moderator who has limited speaking to moderators, or nobody.
   MemberId speech_limited_by() const { return proceedings_.speech_limited_by; }
   // The members whose mutes ended when all orders did. The host logs the end of each such mute.
@@ -337,9 +317,22 @@ class Ledger {
   // Returns the grant only if the owner has signed it for this call, that device and that name.
   std::optional<Grant> grant_in(std::string_view token, const PublicKey& key,
                                 std::string_view name) const;
-  // Returns the account's last identity, if that is now forgotten.
+  Verdict judge_grant(const Entry& join, Rules rules) const;
+  bool may_go_on(const RunId& run, Duration absence) const;
+  bool is_outdated(const Grant& grant, const Device* known) const;
+  // Returns the device that the ledger has forgotten to make room, if any.
   MemberId apply_grant(const Entry& join, Device& joined);
-  static void demote(Device& subject, const Entry& order);
+  MemberId retire(Device& last, Device& joined);
+  void note_latest_device(const std::string& account);
+  void demote(Device& subject, const Entry& order);
+  void ban(Device& subject, const Entry& order);
+  void bar_other_devices(const Device& banned);
+  // The device that the order names, even if its person has since gone on with another.
+  const Device* named_by(const Entry& order) const;
+  Verdict judge_target(const Entry& order, const Device& author) const;
+  void begin_fourth_rules();
+  Bytes encode_absences() const;
+  bool restore_absences(ByteView bytes);
   Bytes encode_grants() const;
   bool restore_grants(ByteView bytes);
   bool may_vote(const Member& member) const;
@@ -365,6 +358,7 @@ class Ledger {
   void begin_judging_orders();
   void apply_muting(const Entry& order, const Device& author, Device& subject);
   Applied apply_to_meeting(const Entry& request, const Device& author);
+  void mute_microphones(const Device& author);
   void set_door(DoorState door);
   void apply_mark(const Entry& council);
   void end_meeting(Sitting how);
@@ -391,6 +385,7 @@ class Ledger {
   void forget(MemberId member);
   void write_additions(Writer& out) const;
   void read_additions(Reader& in);
+  void read_extensions(Reader& in);
   // False if it is malformed, and the ledger then holds a part of it.
   bool read(const StoredSnapshot& snapshot);
 

@@ -60,14 +60,15 @@ bool Lobby::is_full() const {
                                 kLobbyLimit);
 }
 
-void Lobby::enter(const RunId& run, std::string_view name, bool is_silent) {
+void Lobby::enter(const RunId& run, std::string_view name, bool is_silent, uint64_t time_ms) {
   if (!may_enter(run, name)) return;
   const auto known = std::ranges::find(visitors_, run.member, id_of);
   if (waiting(run.member)) {
-    *known = {run, std::string(name), Stage::kWaiting, is_silent};
+    *known = {run, std::string(name), Stage::kWaiting, is_silent,
+              known->run == run ? known->came_ms : time_ms};
   } else {
     if (known != visitors_.end()) visitors_.erase(known);
-    visitors_.push_back({run, std::string(name)});
+    visitors_.push_back({.run = run, .name = std::string(name), .came_ms = time_ms});
   }
 }
 
@@ -113,6 +114,14 @@ void Lobby::read(Reader& in) {
     one.name = in.text();
     if (one.stage > Stage::kTurnedAway || one.name.size() > kMaxNameBytes) in.fail();
   }
+}
+
+void Lobby::write_arrivals(Writer& out) const {
+  for (const Visitor& visitor : visitors_) out.varint(visitor.came_ms);
+}
+
+void Lobby::read_arrivals(Reader& in) {
+  for (Visitor& visitor : visitors_) visitor.came_ms = in.varint();
 }
 
 }  // namespace lanternhall::control

@@ -19,6 +19,7 @@ struct Visitor {
   std::string name;  // until it is turned away
   Stage stage = Stage::kWaiting;
   bool is_silent = false;
+  uint64_t came_ms = 0;  // when that run came, by the servers' date. No verdict rests on it
 };
 
 // The part of the ledger that knows who waits, and what moderators have answered. An admission
@@ -41,7 +42,7 @@ class Lobby {
   bool may_enter(const RunId& run, std::string_view name) const;
 
   // A visitor who is already waiting keeps its place, even if it has restarted.
-  void enter(const RunId& run, std::string_view name, bool is_silent);
+  void enter(const RunId& run, std::string_view name, bool is_silent, uint64_t time_ms);
   // The visitor gives up its place in the lobby, or its admission.
   void give_up(const RunId& run);
   void answer(MemberId member, Visitor::Stage answer);
@@ -52,6 +53,9 @@ class Lobby {
 
   void write(Writer& out) const;
   void read(Reader& in);
+  // What the snapshots of release 0.6.0 lack.
+  void write_arrivals(Writer& out) const;
+  void read_arrivals(Reader& in);
 
  private:
   const Visitor* find(MemberId member, Visitor::Stage stage) const;

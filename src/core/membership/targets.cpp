@@ -64,4 +64,38 @@ std::string_view name_as_held(const Member& member, std::string_view typed, cons
   return member.name;
 }
 
+std::vector<Entry> orders_for_person(const Entry& order, const Ledger& ledger) {
+  const bool kicks = order.kind == EntryKind::kKick;
+  const Device* target = order.targets.empty() ? nullptr : ledger.device(order.targets[0]);
+  if (!target ||
+      (kicks ? target->member.id == order.author.member : order.kind != EntryKind::kDemote))
+    return {order};
+  std::vector<Entry> orders;
+  for (const Device* promoted : ledger.person_of(*target).promoted_besides(target)) {
+    Entry& demotion = orders.emplace_back(Entry{.kind = EntryKind::kDemote,
+                                                .author = order.author,
+                                                .follows_name = true,
+                                                .seen = order.seen});
+    demotion.targets.push_back(promoted->member.id);
+  }
+  if (orders.empty() ||
+      (target->presence != Presence::kKicked && (kicks || target->member.chairs()))) {
+    orders.push_back(order);
+  }
+  orders.back().token = order.token;
+  return orders;
+}
+
+std::vector<Entry> refusals_before(const Entry& kick, const Ledger& ledger) {
+  const Device* target = ledger.target_of(kick);
+  std::vector<Entry> refusals;
+  for (const Device* other : ledger.person_of(*target).devices) {
+    if (other == target || other->is_shut_out()) continue;
+    refusals.push_back({.kind = EntryKind::kRefusal,
+                        .author = {other->member.id, other->boot},
+                        .number = static_cast<uint64_t>(Verdict::kAccountBanned)});
+  }
+  return refusals;
+}
+
 }  // namespace lanternhall::control

@@ -96,7 +96,9 @@ struct View {
   Duration uptime{};
   uint32_t chat_days = 0;       // after which a server erases chat, or 0
   uint32_t minutes_behind = 0;  // how far this member's date is behind the servers'
-  uint32_t minutes_ahead = 0;
+  // When Unix time began, by the median of the servers' clocks. It is unknown until a quorum has
+  // said its date.
+  std::optional<Time> epoch;
   // Whoever reopened the record had no right to, so this member may replace it.
   bool may_take_back = false;
   bool wants_recalls = false;  // the keeper lacks recalls that this member could give: see kRecall

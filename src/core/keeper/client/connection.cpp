@@ -182,6 +182,15 @@ void Connection::on_welcome(const Welcome& welcome) {
   back_off(handshake_, false);
 }
 
+void Connection::note_date(const Report& report) {
+  if (report.date_ms != 0) {
+    epoch_ = context_.now - std::chrono::milliseconds(static_cast<int64_t>(report.date_ms));
+  } else if (report.status >= AccessStatus::kForgotten) {
+    epoch_ = context_.now - context_.listener.date() - 1min * report.minutes_behind +
+             1min * report.minutes_ahead;
+  }
+}
+
 void Connection::on_report(const Report& report) {
   report_ = report;
   unanswered_since_ = kNever;
@@ -190,12 +199,14 @@ void Connection::on_report(const Report& report) {
   const Time sent = sent_at(report.serial);
   reported_at_ = std::max({reported_at_, began_, sent});
   server_started_ = (sent == kLongAgo ? context_.now : sent) - report.uptime;
+  if (!epoch_) note_date(report);
   if (sent == kLongAgo) return;
   if (report.is_behind) context_.behind_until = context_.now + kBehindFor;
   if (report.serial > answered_ + 1) context_.lossy_until = lossy_until_ = context_.now + kLossyFor;
   answered_ = std::max(answered_, report.serial);
   const Duration took = context_.now - sent;
   if (took > kBehindFor) return;  // the answer has lain in the socket through a sleep
+  note_date(report);
   round_trip_ = has_timed_ ? (7 * round_trip_ + took) / 8 : took;
   const Duration held = std::min<Duration>(report.held_ms * 1ms, took);
   held_ = has_timed_ ? (7 * held_ + held) / 8 : held;

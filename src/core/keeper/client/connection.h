@@ -40,6 +40,8 @@ class Connection {
   // Request::sent.
   bool owes_heartbeat() const { return was_undated_ && report_; }
   // The server's latest report since the handshake.
+  // When Unix time began by that server's clock, once it has said its date.
+  std::optional<Time> epoch() const { return epoch_; }
   const std::optional<Report>& report() const { return report_; }
   // The server wrote that report no earlier than this. It may have waited in the socket for long,
   // if this peer has slept.
@@ -117,6 +119,8 @@ class Connection {
   void on_report(const Report& report);
   void transmit(ByteView datagram);
 
+  void note_date(const Report& report);
+
   ClientContext& context_;
   Address address_;
   std::optional<Secret> secret_;  // the secret half of the key exchange, from the first Hello on
@@ -129,6 +133,7 @@ class Connection {
   Retry handshake_;
   Time began_;
   Time server_started_;  // according to its last report
+  std::optional<Time> epoch_;
   Time reported_at_ = kLongAgo;
   Time last_sent_ = kLongAgo;
   Time unanswered_since_ = kNever;

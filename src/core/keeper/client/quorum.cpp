@@ -143,6 +143,19 @@ std::optional<LastHost> Quorum::last_host() const {
   return last;
 }
 
+// No single wrong clock decides the date. If only two servers answer, this member's own clock
+// chooses between them.
+std::optional<Time> Quorum::epoch() const {
+  std::vector<Time> told;
+  for (const Connection* member : members_) {
+    if (const std::optional<Time> epoch = member->epoch()) told.push_back(*epoch);
+  }
+  if (told.empty() || told.size() < needed()) return std::nullopt;
+  if (told.size() % 2 == 0) told.push_back(context_.now - context_.listener.date());
+  std::ranges::sort(told);
+  return told[told.size() / 2];
+}
+
 void Quorum::review_log() {
   const Report* newest = nullptr;
   view_.newest = view_.certified = {};
@@ -150,6 +163,7 @@ void Quorum::review_log() {
   view_.host_silence = 24h;
   view_.uptime = {};
   view_.last_host = last_host();
+  view_.epoch = epoch();
   size_t dormant = 0;
   for (const Connection* member : members_) {
     if (!member->report()) continue;
@@ -170,7 +184,6 @@ void Quorum::review_log() {
     view_.uptime = std::max(view_.uptime, report.uptime);
     view_.minutes_behind = std::max(newest ? view_.minutes_behind : 0, report.minutes_behind);
     view_.finalised = std::max(newest ? view_.finalised : Release{}, report.finalised);
-    view_.minutes_ahead = std::max(newest ? view_.minutes_ahead : 0, report.minutes_ahead);
     view_.chat_days = std::max(view_.chat_days, report.chat_days);
     if (!newest || report.tip > newest->tip) newest = &report;
   }

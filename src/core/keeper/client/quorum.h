@@ -63,6 +63,7 @@ class Quorum {
   AccessStatus status() const;
   bool is_full() const;
   std::optional<LastHost> last_host() const;
+  std::optional<Time> epoch() const;
   void review_log();
   bool awaits_a_server() const;
 

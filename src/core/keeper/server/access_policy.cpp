@@ -1,6 +1,20 @@
 #include "core/keeper/server/access_policy.h"
 
 namespace lanternhall::keeper {
+namespace {
+
+// A client's date is in whole seconds, and has been on its way for a while.
+constexpr Duration kSameDateWithin = 1500ms;
+
+// Most clocks are right, or wrong by whole hours, and their reports need not carry the exact date.
+void tell_date(Report& report, Duration own, Duration clients) {
+  report.minutes_behind = static_cast<uint32_t>(std::max(own - clients, {}) / 1min);
+  report.minutes_ahead = static_cast<uint32_t>(std::max(clients - own, {}) / 1min);
+  const Duration rest = (own - clients) % 1min;
+  if (rest < Duration{} || rest >= kSameDateWithin) report.date_ms = own / 1ms;
+}
+
+}  // namespace
 
 bool moderates(const Visitor& visitor, const Record* record) {
   const std::optional<Receipt>& receipt = visitor.shown.receipt;
@@ -149,10 +163,7 @@ void AccessPolicy::report(Visitor& visitor, const Record* record, uint64_t seria
     report.end = record->log().node.end;
     report.full = !quotas_.has_room_for_chat(*record);
     report.chat_days = context_.config.limits.chat_days;
-    report.minutes_behind = static_cast<uint32_t>(
-        std::max(context_.journal.meta().calendar.date() - visitor.date, {}) / 1min);
-    report.minutes_ahead = static_cast<uint32_t>(
-        std::max(visitor.date - context_.journal.meta().calendar.date(), {}) / 1min);
+    tell_date(report, context_.journal.meta().calendar.date(), visitor.date);
     report.withheld = {record->access().deleted_through(),
                        record->withheld_from(visitor.holder.member)};
     report.wants_recalls = record->access().wants_recalls_from(visitor.holder.member);

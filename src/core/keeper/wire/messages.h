@@ -258,6 +258,7 @@ struct Report {
   uint32_t chat_days = 0;       // see Limits
   uint32_t minutes_behind = 0;  // how far the client's date is behind the server's
   uint32_t minutes_ahead = 0;
+  uint64_t date_ms = 0;         // the server's Unix time, if those minutes do not give it
   bool may_take_back = false;   // the client may take the record back from whoever reopened it
   bool is_dormant = false;      // the server has run for kOrdersEndAfter since it last heard a host
   bool is_long_vacant = false;  // the same, since the log last ended a meeting
@@ -282,7 +283,9 @@ struct Report {
     if (self.status == AccessStatus::kBanned) codec(self.kicker);
     if (self.status == AccessStatus::kShutOut) codec(self.link_was_replaced);
     codec.trailing_extensions(extension<72>(self.last_host), extension<80>(self.finalised),
-                              extension<90>(self.minutes_ahead), extension<115>(self.held_ms));
+                              extension<90>(self.minutes_ahead), extension<115>(self.held_ms),
+                              extension<140>(self.date_ms));
+    codec.require(self.date_ms < uint64_t{1} << 50);
   }
 };
 

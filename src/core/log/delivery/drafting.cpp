@@ -87,21 +87,33 @@ std::optional<Verdict> aim_at_visitor(Entry& order, const Request& request, cons
   return Verdict::kNotWaiting;
 }
 
-std::optional<Verdict> aim_at_account(Entry& order, const Request& request, Knowledge knowledge,
-                                      const Ledger& ledger) {
-  const Device* device = ledger.device_of(request.account);
-  if (!device && knowledge == Knowledge::kUnsure) return std::nullopt;
-  if (!device) return Verdict::kNoSuchMember;
-  order.targets.push_back(device->member.id);
-  order.name = request.account;
+void aim_at_account(Entry& order, std::string_view account, const Ledger& ledger) {
+  order.targets = {};
+  order.targets.push_back(ledger.device_of(account)->member.id);
+  order.name = account;
   order.names_account = true;
-  return Verdict::kAccepted;
+  order.follows_name = false;
+}
+
+// The rules of release 0.6.0 would accept some orders that the latest refuse, so their author
+// refuses them.
+Verdict judge_aim(const Entry& order, const Ledger& ledger) {
+  const Device* author = ledger.device(order.author.member);
+  const Device* target = ledger.device(order.targets[0]);
+  if (!author || !target) return Verdict::kAccepted;
+  if (order.kind == EntryKind::kGiveFloor && author->member.moderator &&
+      ledger.rules() < Rules::kFourth)
+    return Ledger::judge_floor(author->member, *target);
+  const bool falls_on_person =
+      order.kind == EntryKind::kDemote || (order.kind == EntryKind::kKick && target != author);
+  return falls_on_person ? ledger.judge_other_devices(author->member, *target) : Verdict::kAccepted;
 }
 
 }  // namespace
 
 std::optional<EntryKind> entry_kind(const Request& request) {
-  if (request.kind == RequestKind::kLowerHand && request.target.empty()) return EntryKind::kHand;
+  if (request.kind == RequestKind::kLowerHand && request.target.empty() && request.account.empty())
+    return EntryKind::kHand;
   for (const auto& [asked, logged] : kEntryKinds) {
     if (asked == request.kind) return logged;
   }
@@ -162,7 +174,12 @@ std::optional<Verdict> aim(Entry& order, const Request& request, Targets& meant,
                            Knowledge knowledge, const Ledger& ledger) {
   if (!has_target(order.kind)) return Verdict::kAccepted;
   if (answers_visitor(order.kind)) return aim_at_visitor(order, request, meant, knowledge, ledger);
-  if (!request.account.empty()) return aim_at_account(order, request, knowledge, ledger);
+  if (!request.account.empty()) {
+    if (!ledger.device_of(request.account))
+      return knowledge == Knowledge::kUnsure ? std::nullopt : std::optional(Verdict::kNoSuchMember);
+    aim_at_account(order, request.account, ledger);
+    return judge_aim(order, ledger);
+  }
   const bool unbans = order.kind == EntryKind::kUnban;
   const Verdict nobody = unbans ? Verdict::kNotBanned : Verdict::kNoSuchMember;
   Targets targets = targets_of(request, ledger);
@@ -195,7 +212,9 @@ std::optional<Verdict> aim(Entry& order, const Request& request, Targets& meant,
   order.targets = targets;
   order.name = name;
   order.follows_name = is_former;
-  return Verdict::kAccepted;
+  if (target && target->is_retired && !unbans)
+    aim_at_account(order, target->member.account, ledger);
+  return judge_aim(order, ledger);
 }
 
 }  // namespace lanternhall::control

@@ -4,6 +4,7 @@
 
 #include "core/crypto/cipher_suite.h"
 #include "core/log/replica/access_list.h"
+#include "core/membership/targets.h"
 
 namespace lanternhall::control {
 namespace {
@@ -62,7 +63,9 @@ bool OrderQueue::sign(Unsigned& given) {
     enquiry_covers_ = unsigned_.back().serial;
     enqueue(std::nullopt, given.serial, order).is_enquiry = true;
   } else if (verdict == Verdict::kAccepted) {
-    enqueue(request, given.serial, order);
+    const std::vector<Entry> orders = orders_for_person(order, ledger);
+    for (const Entry& each : orders)
+      enqueue(&each == &orders.back() ? std::optional(request) : std::nullopt, given.serial, each);
   } else {
     answers_.refuse(request.id, explain(*verdict));
   }

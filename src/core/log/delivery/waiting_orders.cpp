@@ -18,7 +18,9 @@ bool silences(const Entry& entry) {
 bool WaitingOrders::mutes_own_microphone(const Entry& order, const Outcome& outcome,
                                          const Ledger& later) const {
   if (order.kind == EntryKind::kMuteMicrophone) return outcome.subject == replica_.id();
-  return order.kind == EntryKind::kMuteAll && !later.moderator(replica_.id());
+  const Device* own = later.moderator(replica_.id());
+  return order.kind == EntryKind::kMuteAll && order.author.member != replica_.id() &&
+         !(own && own->member.chairs());
 }
 
 void WaitingOrders::note_limits(const Ledger& later) {

@@ -208,8 +208,7 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
       (has_log || !catch_up_.has_examined_keepers_log()) &&
       (view.host_silence >= Turns::kUnableFor || view.host.member == replica_.id() ||
        is_locked_out)) {
-    if (!awaits_last_host(alarm)) stand(Purpose::kElect, kLongAgo);
-    return {};
+    return stand_unless_refused(alarm);
   }
   if (view.status == keeper::AccessStatus::kNoRecord && !has_log) {
     replica_.keeper.close();  // the call is yet to be created, or imported
@@ -228,6 +227,24 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
          std::clamp(waited / 8, kBetweenBallots / 4, kBetweenVainTries / 3));
   }
   alarm.no_later_than(next_try_);
+  return {};
+}
+
+KeeperElection::Outcome KeeperElection::stand_unless_refused(Alarm& alarm) {
+  if (awaits_last_host(alarm)) return {};
+  if (own_admission_.begins_by_catching_up()) {
+    catch_up();
+    alarm.no_later_than(replica_.now());
+    return {};
+  }
+  const std::optional<Verdict> verdict = own_admission_.before_standing();
+  if (!verdict) {
+    alarm.no_later_than(replica_.now() + kBetweenBallots);
+  } else if (*verdict == Verdict::kAccepted) {
+    stand(Purpose::kElect, kLongAgo);
+  } else {
+    return *verdict;
+  }
   return {};
 }
 
@@ -445,6 +462,9 @@ KeeperElection::Outcome KeeperElection::take_office(const Candidacy& candidacy) 
     wait(Obstacle::kNone, MembersCouncil::kSlowestLook);
     return {};
   }
+  const Verdict own =
+      opens ? Verdict::kAccepted : own_admission_.before_taking_office(base.position);
+  if (own != Verdict::kAccepted) return own;
   if (!opens && lets_members_go_first()) return {};
   const bool loses_events = members_.would_lose_events();
   const bool takes_back = opens && (client.view().may_take_back || obstacle_ == Obstacle::kForked);

@@ -3,6 +3,7 @@
 #include "core/log/election/election.h"
 #include "core/log/election/holdup.h"
 #include "core/log/election/members_council.h"
+#include "core/log/election/own_admission.h"
 #include "core/log/recovery/reopening.h"
 
 namespace lanternhall::control {
@@ -27,8 +28,8 @@ class KeeperElection {
   // A Verdict means that this peer is not allowed into the call.
   using Outcome = std::variant<std::monostate, Mandate, KeepersVote, Verdict>;
 
-  KeeperElection(Replica& replica, MeetingBoundary& boundary)
-      : replica_(replica), boundary_(boundary) {}
+  KeeperElection(Replica& replica, MeetingBoundary& boundary, OwnAdmission::OwnKnock knock)
+      : replica_(replica), boundary_(boundary), own_admission_(replica, std::move(knock)) {}
 
   Turns& turns() { return turns_; }
   ForkCheck& forks() { return forks_; }
@@ -110,6 +111,7 @@ class KeeperElection {
   Time turn() const { return creates() ? kLongAgo : turns_.own_turn(); }
   Outcome carry_out(MembersCouncil::Move move);
   Outcome look_before_standing(Alarm& alarm);
+  Outcome stand_unless_refused(Alarm& alarm);
   void look_again(keeper::Client& client);
   void stand(keeper::Purpose purpose, Time out_of_turn_until);
   Outcome on_refusal(const Candidacy& candidacy);
@@ -121,6 +123,7 @@ class KeeperElection {
 
   Replica& replica_;
   MeetingBoundary& boundary_;
+  OwnAdmission own_admission_;
   Turns turns_{replica_};
   CatchUp catch_up_{replica_};
   ForkCheck forks_{replica_, catch_up_};

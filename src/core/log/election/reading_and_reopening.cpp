@@ -44,7 +44,10 @@ void KeeperElection::read_at_other_keeper() {
 }
 
 KeeperElection::Outcome KeeperElection::step(const Reading& /*reading*/, Alarm& alarm) {
-  if (catch_up_.poll(turn(), alarm)) return {};
+  // A run that read only in order to stand gets the rest from the host that it has found meanwhile.
+  const bool is_needless = own_admission_.is_catching_up() && replica_.leader.is_heard();
+  if (!is_needless && catch_up_.poll(turn(), alarm)) return {};
+  own_admission_.on_read_ended();
   if (catch_up_.drop_withheld_reading()) {
     catch_up_.read_again_after(kBetweenReads);
     wait(Obstacle::kUnreadable, {});
@@ -74,7 +77,8 @@ KeeperElection::Outcome KeeperElection::step(const Reading& /*reading*/, Alarm& 
     outcome = carry_out(members_.take_reading(catch_up_.may_skip()));
   // The connection stays open for the verdict on a fork, which needs the keeper's view, and for a
   // read that has begun again.
-  if (catch_up_.is_at_other_keeper() && !(is_kept && std::holds_alternative<Verdict>(outcome)))
+  if ((catch_up_.is_at_other_keeper() || is_needless) &&
+      !(is_kept && std::holds_alternative<Verdict>(outcome)))
     replica_.keeper.close();
   return outcome;
 }

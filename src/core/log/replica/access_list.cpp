@@ -10,6 +10,10 @@ namespace {
 
 using keeper::Change;
 
+// An entry has room for two more, which tell of its meeting. Only a kick that release 0.6.0 has
+// logged can need more, since JoinPolicy gives each other device of the person its own entry.
+constexpr size_t kMostChangesOfAccess = 3;
+
 static_assert(static_cast<int>(keeper::Door::kLocked) == static_cast<int>(DoorState::kLocked));
 
 std::optional<Change> change_by_order(const Entry& order, MemberId target,
@@ -47,32 +51,74 @@ std::optional<Change> change_by(const Warrant& warrant, const Ledger& ledger,
   return change;
 }
 
-std::vector<Change> changes_by(const Entry& entry, const Outcome& outcome, const Ledger& ledger,
-                               const CipherSuite& suite) {
-  if (outcome.verdict != Verdict::kAccepted) return {};
-  if (entry.kind == EntryKind::kJoin) return {Change::admit(outcome.subject)};
-  if (entry.kind == EntryKind::kLeave) return {Change::leave(outcome.subject)};
+// What the keeper makes of the entry itself. Any other difference is settled by steps_between().
+std::optional<Change> change_by(const Entry& entry, const Outcome& outcome, const Ledger& ledger,
+                                const CipherSuite& suite) {
+  if (outcome.verdict != Verdict::kAccepted) return std::nullopt;
+  if (entry.kind == EntryKind::kJoin) return Change::admit(outcome.subject);
   if (entry.kind == EntryKind::kInviteCode && entry.secret != kDoorShut)
-    return {Change::code(suite, entry.secret)};
+    return Change::code(suite, entry.secret);
   std::optional<Change> change = change_by_order(entry, outcome.subject, suite);
-  if (!change) return {};
-  if (const std::optional<Consent>& consent = entry.consent) {
+  if (const std::optional<Consent>& consent = entry.consent; change && consent) {
     change->endorsement = {ledger.device(entry.author.member)->key, consent->nonce,
                            consent->signature};
   }
-  // At the keeper an unbanned member becomes a stranger, whereas the ledger makes it a guest who
-  // has left. The extra changes bring the two in line.
-  if (entry.kind == EntryKind::kUnban && ledger.may_read(outcome.subject))
-    return {*change, Change::admit(outcome.subject), Change::leave(outcome.subject)};
-  if (entry.kind == EntryKind::kKick && ledger.kick_leaves_door_open())
-    return {*change, {.kind = Change::Kind::kNoCode}};
-  if (entry.kind == EntryKind::kDemote &&
-      ledger.device(outcome.subject)->presence == Presence::kLeft)
-    return {*change, Change::leave(outcome.subject)};
-  return {*change};
+  return change;
+}
+
+// Follows AccessList::apply_unchecked().
+Listing listing_after(const Change& change, MemberId member, Listing before) {
+  using enum Listing;
+  if (change.kind == Change::Kind::kLink) return before == kFormerGuest ? kLapsed : before;
+  if (change.member != member) return before;
+  switch (change.kind) {
+    case Change::Kind::kAdmit:
+      return std::max(before, kGuest);
+    case Change::Kind::kBan:
+      return kBanned;
+    case Change::Kind::kUnban:
+      return kLapsed;
+    case Change::Kind::kPromote:
+      return kModerator;
+    case Change::Kind::kDemote:
+      return before == kModerator ? kGuest : before;
+    default:
+      return before;
+  }
+}
+
+// The changes that need no signature and take a member from one listing to another. Only a new link
+// makes a member lapse at the keeper. So one that lapses in another way, as an absent moderator
+// does who is demoted, is forgotten there, and then recalled.
+std::vector<Change> steps_between(MemberId member, Listing from, Listing to) {
+  using enum Listing;
+  if (from == to || to == kModerator) return {};
+  if (to == kBanned) return {Change::ban(member)};
+  if (to == kGuest) return {Change::admit(member)};
+  if (to == kFormerGuest && from == kGuest) return {Change::leave(member)};
+  if (to == kFormerGuest) return {Change::admit(member), Change::leave(member)};
+  return {Change::forget(member)};
+}
+
+Change recall_by_self(MemberId member, Position reads_after, const PeerConfig& config) {
+  const CipherSuite& suite = *config.suite;
+  Change change = Change::recall(member, reads_after);
+  change.endorsement =
+      keeper::endorse(suite, suite.signing_key(config.identity), record_of(config), change, 0);
+  return change;
 }
 
 }  // namespace
+
+Listing listing_of(MemberId member, const Ledger& ledger) {
+  const Device* device = ledger.device(member);
+  if (!device) return Listing::kNone;
+  if (device->presence == Presence::kKicked) return Listing::kBanned;
+  if (device->member.appointed()) return Listing::kModerator;
+  if (device->is_barred) return Listing::kNone;
+  if (ledger.has_lapsed(member)) return Listing::kLapsed;
+  return device->is_former_guest() ? Listing::kFormerGuest : Listing::kGuest;
+}
 
 std::vector<Change> apply_for_keeper(const Entry& entry, Ledger& ledger, const CipherSuite& suite) {
   const auto present = [&] {
@@ -80,9 +126,23 @@ std::vector<Change> apply_for_keeper(const Entry& entry, Ledger& ledger, const C
   };
   const auto is_meeting = [&] { return ledger.in_session() && present() > 0; };
   const auto [before, was_meeting] = std::pair(present(), is_meeting());
+  std::vector<std::pair<MemberId, Listing>> listed;
+  if (!has_text(entry.kind)) {
+    for (const auto& [id, device] : ledger.devices())
+      listed.emplace_back(id, listing_of(id, ledger));
+  }
   const Outcome outcome = ledger.apply(entry);
-  std::vector<Change> changes = changes_by(entry, outcome, ledger, suite);
-  if (outcome.forgotten != kNobody) changes.push_back(Change::forget(outcome.forgotten));
+  std::vector<Change> changes;
+  const std::optional<Change> own = change_by(entry, outcome, ledger, suite);
+  if (own) changes.push_back(*own);
+  if (own && own->kind == Change::Kind::kBan && ledger.kick_leaves_door_open())
+    changes.push_back({.kind = Change::Kind::kNoCode});
+  for (const auto& [id, listing] : listed) {
+    const Listing from = own ? listing_after(*own, id, listing) : listing;
+    for (const Change& step : steps_between(id, from, listing_of(id, ledger))) {
+      if (changes.size() < kMostChangesOfAccess) changes.push_back(step);
+    }
+  }
   if (ledger.meeting_began() == ledger.applied()) changes.push_back(Change::meeting());
   if (present() == before && is_meeting() == was_meeting) return changes;
   changes.push_back({.kind = Change::Kind::kPresence,
@@ -107,19 +167,19 @@ std::vector<Change> access_list(const Ledger& ledger, const PeerConfig& config) 
   // The links that are listed below turn these members into strangers, who keep only their right to
   // read earlier text.
   for (const auto& [id, device] : ledger.devices()) {
-    if (!ledger.has_lapsed(id)) continue;
+    if (listing_of(id, ledger) != Listing::kLapsed) continue;
     list.insert(list.end(),
                 {Change::meeting(device.reads_after), Change::admit(id), Change::leave(id)});
   }
   for (const Secret& secret : ledger.retired_secrets()) list.push_back(Change::link(suite, secret));
   list.push_back(Change::link(suite, ledger.secret().value_or(config.call_secret)));
   for (const auto& [id, device] : ledger.devices()) {
+    const Listing listing = listing_of(id, ledger);
+    if (listing <= Listing::kLapsed) continue;
     list.push_back(Change::meeting(device.reads_after));
-    if (device.presence == Presence::kKicked) list.push_back(Change::ban(id));
-    if (!ledger.may_read(id)) continue;
-    list.push_back(Change::admit(id));
-    if (device.member.appointed()) list.push_back(Change::promote(id));
-    if (device.presence == Presence::kLeft) list.push_back(Change::leave(id));
+    list.push_back(listing == Listing::kBanned ? Change::ban(id) : Change::admit(id));
+    if (listing == Listing::kModerator) list.push_back(Change::promote(id));
+    if (listing == Listing::kFormerGuest) list.push_back(Change::leave(id));
   }
   list.push_back(Change::meeting(ledger.meeting_began()));
   if (ledger.demands_grants()) list.push_back({Change::Kind::kDemandGrants});
@@ -170,15 +230,22 @@ std::vector<Change> recalls(const Ledger& ledger, const LogStore& store, const P
   for (const auto& [id, device] : ledger.devices()) {
     // Release 0.5.0 gave its terms no tags, and later releases tag all but a log's first entry.
     if (ledger.has_lapsed(id) && store.tag_at(device.reads_after + 2) == TermTag::kUnknown)
-      changes.push_back(Change::recall(id, device.reads_after));
+      changes.push_back(recall_by_self(id, device.reads_after, config));
   }
-  if (changes.empty()) return changes;
-  changes.push_back(Change::recall(kNobody, 0));
-  const CipherSuite& suite = *config.suite;
-  const SigningKey key = suite.signing_key(config.identity);
-  for (Change& change : changes)
-    change.endorsement = keeper::endorse(suite, key, record_of(config), change, 0);
+  if (!changes.empty()) changes.push_back(recall_by_self(kNobody, 0, config));
   return changes;
+}
+
+std::vector<Change> recalls_after(std::span<const Change> changes, const Ledger& ledger,
+                                  const PeerConfig& config) {
+  std::vector<Change> lapsed;
+  for (const Change& change : changes) {
+    if (change.kind == Change::Kind::kForget &&
+        listing_of(change.member, ledger) == Listing::kLapsed)
+      lapsed.push_back(
+          recall_by_self(change.member, ledger.device(change.member)->reads_after, config));
+  }
+  return lapsed;
 }
 
 Promotions promotions_of(MemberId member, const Ledger& ledger, const CipherSuite& suite) {

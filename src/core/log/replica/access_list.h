@@ -13,6 +13,17 @@
 // who may read the log and who may host, so that the host can tell the keeper.
 namespace lanternhall::control {
 
+// How the keeper's list must treat an identity. Every change to that list is derived from this.
+enum class Listing : uint8_t {
+  kNone,
+  kLapsed,  // it needs the present invite, and may then read what it has missed
+  kFormerGuest,
+  kGuest,
+  kModerator,
+  kBanned,
+};
+Listing listing_of(MemberId member, const Ledger& ledger);
+
 // Applies the entry to the ledger, and returns the resulting changes to the access list.
 std::vector<keeper::Change> apply_for_keeper(const Entry& entry, Ledger& ledger,
                                              const CipherSuite& suite);
@@ -27,6 +38,11 @@ std::vector<keeper::Change> access_list(const Ledger& ledger, const PeerConfig& 
 // left those guests out of a reopened call's access list, so the keeper would withhold their chat.
 std::vector<keeper::Change> recalls(const Ledger& ledger, const LogStore& store,
                                     const PeerConfig& config);
+
+// The same statements for those whom an entry's changes have had the keeper forget, although they
+// have only lapsed. The ledger must just have applied that entry.
+std::vector<keeper::Change> recalls_after(std::span<const keeper::Change> changes,
+                                          const Ledger& ledger, const PeerConfig& config);
 
 // The signed orders on which the access list rests.
 std::vector<keeper::Change> warrants_of(const Ledger& ledger, const CipherSuite& suite);

@@ -9,6 +9,9 @@ namespace lanternhall::control {
 Isolation::Finding Isolation::review() {
   const Time now = replica_.now();
   const bool has_slept = now - std::exchange(polled_at_, now) >= keeper::kMeetingEndsAfter;
+  if (!is_isolated_) isolated_since_ = heard_at_;
+  if (now - isolated_since_ >= keeper::kMeetingEndsAfter && replica_.attendance.has_joined())
+    absence_ = std::max(absence_, now - isolated_since_);
   if (now - heard_at_ >= keeper::kMeetingEndsAfter) {
     heard_at_ = found_at_ = now;
     const bool was_isolated = std::exchange(is_isolated_, true);
@@ -35,6 +38,7 @@ Time Isolation::last_heard_anyone() const {
 
 void Isolation::on_joined() {
   found_at_ = woke_at_ = kLongAgo;
+  absence_ = {};
   is_isolated_ = false;
 }
 

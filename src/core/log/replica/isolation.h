@@ -32,6 +32,8 @@ class Isolation {
   // kLongAgo if that has not happened since it joined.
   Time found_at() const { return found_at_; }
   Time woke_at() const { return woke_at_; }
+  // The longest time for which it has been isolated since it last joined, or 0.
+  Duration absence() const { return absence_; }
   // This run takes part in the meeting, and has had a host since it was last isolated. It therefore
   // knows that the meeting has gone on.
   bool has_kept_company() const;
@@ -44,6 +46,8 @@ class Isolation {
   Time polled_at_;
   Time found_at_ = kLongAgo;
   Time woke_at_ = kLongAgo;
+  Time isolated_since_;
+  Duration absence_{};
   bool is_isolated_ = false;
 };
 

@@ -75,6 +75,7 @@ void KeeperLink::on_datagram(const Address& from, ByteView datagram) {
   if (!client_) return;
   heard_at_ = context_.now;
   client_->handle_datagram(context_.now, from, datagram);
+  if (client_->view().epoch) epoch_ = client_->view().epoch;
 }
 
 void KeeperLink::poll(Alarm& alarm) {

@@ -64,6 +64,10 @@ class KeeperLink final : private keeper::Client::Listener {
     const auto last = client_ ? client_->view().last_host : std::nullopt;
     return last ? heard_at_ - last->watched_for : kLongAgo;
   }
+  // The Unix time by the servers' clocks, if this run has ever been told it.
+  std::optional<Duration> servers_date() const {
+    return epoch_ ? std::optional(context_.now - *epoch_) : std::nullopt;
+  }
   // A lone server may give no votes just after it starts. This is true during that time.
   bool is_about_to_vote() const;
 
@@ -109,6 +113,7 @@ class KeeperLink final : private keeper::Client::Listener {
   keeper::ClientConfig told_;  // what the client was last told, of the settings that can change
   uint64_t opened_ = 0;
   Time heard_at_ = kLongAgo;
+  std::optional<Time> epoch_;  // see View
   Reading reading_;
   std::deque<Reading> before_gaps_;
   bool has_read_later_rules_ = false;

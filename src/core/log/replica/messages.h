@@ -150,6 +150,7 @@ struct Knock {
   Release release;
   std::string_view grant;
   bool is_service = false;
+  uint64_t absent_s = 0;  // see Isolation::absence()
 
   bool shows(const Secret& its_secret_pass) const {
     return secret_pass == its_secret_pass || folders_pass == its_secret_pass;
@@ -158,7 +159,8 @@ struct Knock {
     codec(self.name, self.replaces, self.secret_pass, self.pass, self.via, self.folders_pass,
           self.rejoin, self.only_after);
     codec.extensions(extension<55>(self.relay_only), extension<80>(self.release),
-                     extension<90>(self.grant), extension<91>(self.is_service));
+                     extension<90>(self.grant), extension<91>(self.is_service),
+                     extension<100>(self.absent_s));
   }
 };
 

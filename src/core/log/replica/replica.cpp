@@ -52,6 +52,25 @@ Ledger Replica::ledger_of_reading() const {
   return ledger;
 }
 
+Verdict Replica::own_right() {
+  if (ledger_.applied() >= store.last() || (caught_up() && isolation.absence() == Duration{}))
+    return Verdict::kAccepted;
+  const std::pair<LogEnd, int64_t> inputs(store.end(), date_for_grants() / 1s);
+  if (std::exchange(right_judged_at_, inputs) == inputs) return own_right_;
+  // A keeper may still take a guest who has lapsed for one who has not, if release 0.6.0 hosted.
+  const std::optional<Secret>& secret = whole_ledger().secret();
+  if (!attendance.has_joined() && whole_ledger().has_lapsed(id()) &&
+      secret != context.config.call_secret &&
+      std::ranges::count(context.config.other_secrets, *secret) == 0)
+    return own_right_ = Verdict::kReplacedInvite;
+  Entry join{.author = run(), .name = context.config.name, .key = transport.self().key};
+  join.grant = context.config.grant;
+  const Verdict verdict =
+      whole_ledger().judge_grant_at_door(join, date_for_grants(), isolation.absence());
+  // The account may be present on another device only because an old meeting has yet to be ended.
+  return own_right_ = verdict == Verdict::kAccountPresent ? Verdict::kAccepted : verdict;
+}
+
 bool Replica::has_kicked(MemberId member) {
   return whole_ledger().is_kicked(member) &&
          (ledger_.is_kicked(member) || member != kicked_in_doubt_);
@@ -222,13 +241,16 @@ bool Replica::restore(const StoredSnapshot& snapshot) {
   return true;
 }
 
-void Replica::note_kept() {
+void Replica::prepare_write() {
+  store.write_at_most(own_right() == Verdict::kAccepted
+                          ? std::nullopt
+                          : std::optional(std::max(held_at_start.position, ledger_.applied())));
   if (const keeper::Client* client = keeper.client(); client || store.is_kept())
     store.set_kept(commit_, client ? client->receipt() : store.receipt());
 }
 
 void Replica::flush_store() {
-  note_kept();
+  prepare_write();
   store.flush();
 }
 
@@ -242,7 +264,7 @@ void Replica::poll_store(Alarm& alarm) {
     // write.
     take_tenancy();
   }
-  note_kept();
+  prepare_write();
   if (attendance.has_joined()) store.set_in_meeting(!attendance.is_leaving());
   if (attendance.is_leaving()) store.hurry();
   store.poll(alarm);

@@ -30,13 +30,8 @@ class Replica {
     return std::max(context.driver.date().value_or(context.config.wall_clock + (now() - started)),
                     {});
   }
-  // To within a minute, it is the servers' date once they have said it.
-  Duration date_for_grants() const {
-    const keeper::Client* client = keeper.client();
-    if (!client) return wall_clock();
-    return wall_clock() + 1min * client->view().minutes_behind -
-           1min * client->view().minutes_ahead;
-  }
+  // The servers' date once they have said it, and until then this machine's.
+  Duration date_for_grants() const { return keeper.servers_date().value_or(wall_clock()); }
   MemberId id() const { return transport.self().id; }
   RunId run() const { return {id(), transport.self().boot}; }
 
@@ -56,6 +51,9 @@ class Replica {
   const Ledger& whole_ledger();
   // The ledger that the keeper's log adds up to. That log must have been read from its beginning.
   Ledger ledger_of_reading() const;
+  // What a host with this whole log would say of this run's grant and invite. A former member can
+  // still fetch the log, but neither stores nor applies it while that is a refusal.
+  Verdict own_right();
   // Whether the whole log has kicked the member, leaving out a kick that may never have been
   // committed.
   bool has_kicked(MemberId member);
@@ -138,7 +136,7 @@ class Replica {
 
  private:
   void build_whole_ledger();
-  void note_kept();
+  void prepare_write();
 
   Ledger ledger_{transport};
   Position commit_ = 0;
@@ -147,6 +145,9 @@ class Replica {
   LogEnd whole_ledger_end_;
   // The member whose kick in `whole_ledger_` may be uncommitted.
   MemberId kicked_in_doubt_ = kNobody;
+  // Checking a signature is slow, so own_right() does that only if the log or the date has moved.
+  std::pair<LogEnd, int64_t> right_judged_at_;
+  Verdict own_right_ = Verdict::kAccepted;
 };
 
 }  // namespace lanternhall::control

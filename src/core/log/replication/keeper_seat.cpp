@@ -247,7 +247,10 @@ void KeeperSeat::open_history(Position through) {
 
 void KeeperSeat::send(Ledger& ledger, Position through) {
   while (ledger.applied() < through) {
-    client_.append(next_entry(ledger, {}));
+    keeper::Entry entry = next_entry(ledger, {});
+    const auto lapsed = recalls_after(entry.changes, ledger, replica_.context.config);
+    client_.append(std::move(entry));
+    if (!lapsed.empty()) client_.recall(lapsed);
     // The keeper accepts recalls only from a host that is on its access list.
     if (ledger.may_read(replica_.id()) && std::exchange(recalls_, false))
       client_.recall(recalls(ledger, replica_.store, replica_.context.config));

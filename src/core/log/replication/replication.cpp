@@ -190,8 +190,13 @@ void Replication::append(Entry entry) {
     entry.rules = std::max(entry.rules, rules_of(Release{}));
     entry.seating.tag = tag_of(term_, replica_.run().boot);
   } else {
-    const bool outdates_grants = entry.kind == EntryKind::kDemote;
-    entry.time_ms = (outdates_grants ? replica_.date_for_grants() : replica_.wall_clock()) / 1ms;
+    // These times are compared with those in grants.
+    const Device* kicked =
+        entry.kind == EntryKind::kKick ? replica_.ledger().target_of(entry) : nullptr;
+    const bool dates_grants = entry.kind == EntryKind::kDemote ||
+                              entry.kind == EntryKind::kWaiting ||
+                              (kicked && !kicked->member.account.empty());
+    entry.time_ms = (dates_grants ? replica_.date_for_grants() : replica_.wall_clock()) / 1ms;
     entry.date_lag = has_text(entry.kind) ? keeper().view().minutes_behind : 0;
   }
   // Only the host of the newest term writes, and only after entries of no later term.

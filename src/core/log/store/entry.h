@@ -149,6 +149,8 @@ struct Entry {
   std::string_view payload;    // a title, a Motion or a Ballot. Unlike text, it is never erased
   bool names_account = false;  // in an order: `name` is its target's account
   bool is_service = false;     // in a join
+  // In a join: the latest rules that the run knows, if the call's are about to be raised.
+  Rules known_rules = Rules::kFirst;
   // In an order: requests of its author were waiting that it may not pass. Only the author knows
   // when those are stored, so a host that holds the order leaves it to the author for a while.
   bool follows_requests = false;
@@ -163,8 +165,8 @@ struct Entry {
         extension<26>(self.seen_index), extension<27>(self.is_carried),
         extension<35>(self.follows_order), extension<55>(self.relay_only), extension<90>(self.call),
         extension<91>(self.grant), extension<92>(self.payload), extension<93>(self.names_account),
-        extension<94>(self.is_service), extension<110>(self.follows_requests),
-        extension<111>(self.last_known_order));
+        extension<94>(self.is_service), extension<100>(self.known_rules),
+        extension<110>(self.follows_requests), extension<111>(self.last_known_order));
   }
 
   bool raises_hand() const { return kind == EntryKind::kHand && setting != 0; }

@@ -383,8 +383,14 @@ void LogStore::hold_back_uncommitted() {
   hurry();
 }
 
+void LogStore::write_at_most(std::optional<Position> position) {
+  if (std::exchange(write_limit_, position) && !position) note_change();
+}
+
 Position LogStore::writable() const {
-  return holds_back_ && is_kept() ? std::max({kept(), council_position_, base()}) : last();
+  const Position end =
+      holds_back_ && is_kept() ? std::max({kept(), council_position_, base()}) : last();
+  return std::min(end, std::max(write_limit_.value_or(end), base()));
 }
 
 bool LogStore::is_written() const {

@@ -126,6 +126,8 @@ class LogStore {
   // Takes the entries after kept() and the last council entry off the disk, and writes no more of
   // them until the whole log is committed. A crash then leaves no event in doubt.
   void hold_back_uncommitted();
+  // Keeps the entries after that position in memory only, until this is called without one.
+  void write_at_most(std::optional<Position> position);
 
   // Writes the changes so far at once, because somebody is waiting for them. Otherwise changes are
   // collected for a while first.
@@ -215,6 +217,7 @@ class LogStore {
   Duration write_time_{};
   bool failed_ = false;
   bool holds_back_ = false;
+  std::optional<Position> write_limit_;
 };
 
 }  // namespace lanternhall::control

@@ -29,8 +29,8 @@ GuestList::GuestList(Replica& replica) : replica_(replica) {
 
 void GuestList::on_knock(const Contact& from, const Knock& knock) {
   const PeerConfig& config = replica_.context.config;
-  const bool lapsed = replica_.ledger().has_lapsed(from.id);
-  if (replica_.ledger().device(from.id) && !lapsed) return;
+  if (!replica_.ledger().is_stranger(from.id)) return;
+  const bool needs_code = config.invite_code && !replica_.ledger().device(from.id);
   // This peer's log may end before the voters joined. A knock that names an earlier join can only
   // come from a member.
   if (knock.replaces > 0) {
@@ -38,8 +38,7 @@ void GuestList::on_knock(const Contact& from, const Knock& knock) {
     knocks_ += claim_to_be_members_.insert(from.id).second;
   }
   if (!knock.shows(pass_for(*config.suite, config.call_secret, from.key)) ||
-      (config.invite_code && !lapsed &&
-       knock.pass != pass_for(*config.suite, *config.invite_code, from.key))) {
+      (needs_code && knock.pass != pass_for(*config.suite, *config.invite_code, from.key))) {
     return;
   }
   if (const Ledger& ledger = replica_.ledger();
@@ -64,8 +63,7 @@ Trust GuestList::trust_in(MemberId member) const {
 bool GuestList::is_unknown(MemberId member, bool has_bans) const {
   const Ledger& ledger = replica_.ledger();
   return (ledger.invite_code() || ledger.secret() || ledger.demands_grants() || has_bans) &&
-         (!ledger.device(member) || ledger.has_lapsed(member)) &&
-         !ledger.lobby().is_admitted(member);
+         ledger.is_stranger(member) && !ledger.lobby().is_admitted(member);
 }
 
 Trust GuestList::trust_in(MemberId member, bool has_bans) const {

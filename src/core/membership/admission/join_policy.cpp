@@ -3,6 +3,7 @@
 #include "core/crypto/cipher_suite.h"
 #include "core/crypto/members_code.h"
 #include "core/log/council/voter_changes.h"
+#include "core/membership/targets.h"
 
 namespace lanternhall::control {
 namespace {
@@ -14,10 +15,6 @@ constexpr Duration kSweepInterval = 1s;
 constexpr Duration kReloadWithin = 5s;
 
 }  // namespace
-
-Secret pass_for(const CipherSuite& suite, const Secret& secret_or_code, const PublicKey& key) {
-  return suite.hash(secret_or_code, key);
-}
 
 std::optional<TurnedAway> newest_run_for(const Ledger& ledger, const RunId& run) {
   const Device* device = ledger.device(run.member);
@@ -45,24 +42,16 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
   const bool is_known_run = member && member->run == run;
   if (is_known_run) member->due = member->knocked_at = replica_.now();
   const Device* device = replica_.ledger().device(from.id);
-  // A run that was dropped may have missed its own last join.
-  const bool same_run = device && device->boot == from.boot;
-  Entry join{.kind = EntryKind::kJoin,
-             .author = run,
-             .number = same_run ? device->incarnation : knock.replaces,
-             .name = knock.name.size() <= kMaxNameBytes ? knock.name : std::string_view{},
-             .key = from.key,
-             .rejoin = knock.rejoin};
-  join.relay_only = knock.relay_only;
-  join.beyond_limit = device && device->member.appointed();
-  join.grant = knock.grant;
-  join.is_service = knock.is_service || knock.relay_only;
+  Entry join = join_for(replica_.ledger(), from, knock);
   if (must_wait(join)) return std::nullopt;
-  Verdict verdict = judge(join, knock);
+  Verdict verdict = doorkeeper_.judge(replica_.ledger(), join, knock);
   // A join is judged again where it is applied, so it need not wait for the ledger to catch up.
   if (verdict == Verdict::kAccepted) {
     if (!device && !has_settled_backlog(run)) return std::nullopt;
     note_last_holder(join);
+    // If this member goes silent, the rules can still be raised without it.
+    if (rules_of(replication_.keeper().view().finalised) > replica_.whole_ledger().rules())
+      join.known_rules = rules_of(knock.release);
     if (!has_room() || (takes_place_of_live_run(join) && !relieve_(from.id))) return std::nullopt;
     replication_.append(join);
     return std::nullopt;
@@ -89,7 +78,7 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
   if (device && verdict == Verdict::kOtherName &&
       (run == replica_.run() || (alike_but_for_case(device->member.name, join.name) &&
                                  !takes_place_of_live_run(join) && !replica_.has_seat(from.id)))) {
-    verdict = judge_name(join);
+    verdict = doorkeeper_.judge_name(replica_.ledger(), join);
     if (verdict == Verdict::kAccepted) {
       append_expiry(*device);
       return std::nullopt;
@@ -145,13 +134,20 @@ bool JoinPolicy::has_settled_backlog(const RunId& newcomer) {
 // An entry that is on its way may change the verdict.
 bool JoinPolicy::must_wait(const Entry& join) const {
   const Device* device = replica_.ledger().device(join.author.member);
-  const bool has_its_name = device && holds_name(*device) && device->member.name == join.name;
+  const bool has_its_name = device && doorkeeper_.holds_name(replica_.ledger(), *device) &&
+                            device->member.name == join.name;
   const auto bears_on_it = [&](const Entry& entry) {
     if (entry.begins_meeting || entry.kind == EntryKind::kNextMeeting) return true;
     if (entry.kind == EntryKind::kInviteCode || entry.kind == EntryKind::kDoor)
       return device == nullptr;
     if (entry.kind == EntryKind::kWhoMayJoin || entry.names_account) return true;
-    if (entry.kind == EntryKind::kReplaceInvite) return !device || !device->keeps_name();
+    // It may be about another device of the same account.
+    if (!join.grant.empty() &&
+        (entry.kind == EntryKind::kKick || entry.kind == EntryKind::kDemote ||
+         entry.kind == EntryKind::kUnban))
+      return true;
+    if (entry.kind == EntryKind::kReplaceInvite)
+      return !device || device->is_former_guest() || device->is_shut_out();
     if (is_order(entry.kind)) {
       if (!has_target(entry.kind)) return false;
       const Device* target = replica_.ledger().target_of(entry);
@@ -175,64 +171,6 @@ bool JoinPolicy::takes_place_of_live_run(const Entry& join) const {
          current->last_heard > replica_.now() - kPatience;
 }
 
-// Having a link to this peer proves nothing about the invite, since the member who accepted that
-// link may have slept through a change of invite. A former member needs no code, and needs the new
-// secret only if it had said goodbye before the change. So a change locks out nobody who was only
-// away.
-Verdict JoinPolicy::judge(const Entry& join, const Knock& knock) const {
-  const Ledger& ledger = replica_.ledger();
-  const auto pass = [&](const Secret& part) {
-    return pass_for(*replica_.context.config.suite, part, join.key);
-  };
-  const Device* device = ledger.device(join.author.member);
-  const bool needs_secret =
-      !device || (ledger.has_lapsed(join.author.member) && device->boot != join.author.boot);
-  if (const auto& secret = ledger.secret(); secret && needs_secret && !knock.shows(pass(*secret)))
-    return Verdict::kReplacedInvite;
-  const Visitor* admitted = ledger.lobby().admitted(join.author.member);
-  if (const auto& code = ledger.invite_code();
-      code && !device && !(admitted && admitted->name == join.name)) {
-    if (ledger.ordered_door() == DoorState::kLocked) return Verdict::kLocked;
-    if (ledger.ordered_door() == DoorState::kLobby || knock.pass != pass(*code))
-      return Verdict::kMustWait;
-  }
-  Verdict verdict = ledger.judge(join);
-  if (verdict == Verdict::kAccepted && !join.grant.empty()) verdict = judge_grant(join);
-  return verdict == Verdict::kAccepted ? judge_name(join) : verdict;
-}
-
-Verdict JoinPolicy::judge_grant(const Entry& join) const {
-  const Ledger& ledger = replica_.ledger();
-  // The join would have the ledger forget that device, which may still be voting.
-  const Device* other = ledger.device_of(read_grant(join.grant)->account);
-  if (other && other->member.id != join.author.member && replica_.has_seat(other->member.id))
-    return Verdict::kAccountPresent;
-  return ledger.judge_grant(join, replica_.date_for_grants());
-}
-
-// A guest's name is free once it is off the roster, since it may come back from another browser. A
-// voter that was refused on its return would cost the council a seat.
-bool JoinPolicy::holds_name(const Device& device) const {
-  if (device.presence == Presence::kKicked) return false;
-  return device.presence == Presence::kPresent || device.member.appointed() ||
-         (device.presence == Presence::kExpired && replica_.has_seat(device.member.id));
-}
-
-Verdict JoinPolicy::judge_name(const Entry& join) const {
-  const Device* own = replica_.ledger().device(join.author.member);
-  if (own && holds_name(*own) && own->member.name == join.name) return Verdict::kAccepted;
-  if (look_alike_(join.name, "")) return Verdict::kBadName;
-  const auto is_alike = [&](std::string_view name) { return look_alike_(name, join.name); };
-  for (const Member& member : replica_.ledger().roster().members()) {
-    if (member.id != join.author.member && is_alike(member.name)) return Verdict::kNameTaken;
-  }
-  // In a stored log, a name may have passed on from a member that was only away.
-  const Device* last = replica_.ledger().last_holder(is_alike).device;
-  if (!last || last == own || !holds_name(*last) || !is_alike(last->member.name))
-    return Verdict::kAccepted;
-  return last->member.appointed() ? Verdict::kNameKept : Verdict::kNameTaken;
-}
-
 // The host notes in the join who last held this name. It must be the host, since the ledger's
 // verdicts may not depend on which names look alike.
 void JoinPolicy::note_last_holder(Entry& join) const {
@@ -240,6 +178,7 @@ void JoinPolicy::note_last_holder(Entry& join) const {
   const auto is_alike = [&](std::string_view name) { return look_alike_(name, join.name); };
   const auto [last, muted] = replica_.ledger().last_holder(is_alike);
   if (!last || last->presence == Presence::kKicked) return;
+  if (last->member.id != join.author.member && is_same_account(*last, join)) return;
   // The mute follows the name. Otherwise a guest could shed it by leaving, and coming back under
   // that name with a new identity.
   join.follows_name = muted;
@@ -252,6 +191,8 @@ void JoinPolicy::note_last_holder(Entry& join) const {
 // only some of these three entries outlive this host, the first keeps the door shut until the next
 // host makes a code.
 void JoinPolicy::append_kick(const Entry& kick) {
+  for (const Entry& refusal : refusals_before(kick, replica_.ledger()))
+    replication_.append(refusal);
   if (replica_.whole_ledger().kick_leaves_door_open()) return replication_.append(kick);
   replication_.append(Entry{.kind = EntryKind::kInviteCode, .secret = kDoorShut});
   replication_.append(kick);

@@ -3,23 +3,20 @@
 #include <functional>
 #include <map>
 
+#include "core/log/replica/doorkeeper.h"
 #include "core/membership/admission/acting_moderator.h"
 #include "core/membership/admission/waiting_list.h"
 #include "core/membership/names.h"
 
 namespace lanternhall::control {
 
-// Proves that the holder of `key` knows that part of the invite. The proof is useless to anyone
-// else.
-Secret pass_for(const CipherSuite& suite, const Secret& secret_or_code, const PublicKey& key);
-
 // If a later run of the member has joined, returns the refusal that says so. Any member may send
 // that, and not only the host.
 std::optional<TurnedAway> newest_run_for(const Ledger& ledger, const RunId& run);
 
-// The leader's rules for the roster: who may join and under which name, and who has been silent for
-// too long. These rules decide only what enters the log, so they can change without changing the
-// verdicts on a stored log.
+// The leader's rules for the roster: when to log the joins that the Doorkeeper allows, and who has
+// been silent for too long. These rules decide only what enters the log, so they can change without
+// changing the verdicts on a stored log.
 class JoinPolicy {
  public:
   // Makes a member give up its seat and the host's role, and returns whether it has.
@@ -54,10 +51,6 @@ class JoinPolicy {
   bool has_settled_backlog(const RunId& newcomer);
   bool must_wait(const Entry& join) const;
   bool takes_place_of_live_run(const Entry& join) const;
-  Verdict judge(const Entry& join, const Knock& knock) const;
-  Verdict judge_grant(const Entry& join) const;
-  bool holds_name(const Device& device) const;
-  Verdict judge_name(const Entry& join) const;
   void note_last_holder(Entry& join) const;
   bool any_uncommitted(EntryKind kind) const;
   void append_new_code();
@@ -71,6 +64,7 @@ class JoinPolicy {
   Relieve relieve_;
   ActingModerator acting_moderator_;
   WaitingList waiting_list_{replica_, replication_};
+  Doorkeeper doorkeeper_{replica_};
   Likenesses look_alike_;
   std::map<RunId, Time> first_knocks_;  // of the newcomers who wait for has_settled_backlog()
   Time next_sweep_ = kLongAgo;

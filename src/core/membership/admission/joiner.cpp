@@ -54,6 +54,7 @@ Knock Joiner::knock() const {
   knock.release = this_release();
   knock.grant = config.grant;
   knock.is_service = config.is_service;
+  knock.absent_s = replica_.isolation.absence() / 1s;
   return knock;
 }
 
