@@ -279,8 +279,7 @@ std::optional<Time> Elections::probe(Contest& contest, const Bid& bid, const Rec
 
 void Elections::decide(Bid& bid, Visitor& visitor, Refusal refusal) {
   const RecordId& id = visitor.shown.record;
-  if (refusal == Refusal::kNone && !context_.records.find(id, context_.now) &&
-      !has_moderators_receipt(visitor)) {
+  if (refusal == Refusal::kNone && !has_moderators_receipt(visitor)) {
     refusal = quotas_.take_new_call(visitor.source, id, bid.ballot.permit);
     if (refusal == Refusal::kNeedsToken) ++context_.counters.refused_tokens;
     if (refusal != Refusal::kNone) ++context_.counters.refused_calls;
