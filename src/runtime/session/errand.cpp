@@ -51,6 +51,13 @@ class Errand final : CallSession::Listener {
   Errand(CallOptions options, std::vector<Request> requests)
       : requests_(std::move(requests)), native_(loop_, completed(std::move(options)), *this) {}
 
+  // No later command gives the link, so a new call waits for it.
+  OwnedCall create(Time deadline) {
+    wants_link_ = true;
+    native_.when_link_is_known([this] { leave_if_done(); });
+    return run(deadline);
+  }
+
   OwnedCall run(Time deadline) {
     session_.set_devices(boot_time(), {false, false, false});
     std::ignore = session_.watch(boot_time(), {.tiles = 0});
@@ -86,7 +93,7 @@ class Errand final : CallSession::Listener {
     if (std::holds_alternative<Acked>(event)) ++answered_;
     const auto* refusal = std::get_if<Refused>(&event);
     if (refusal != nullptr && !refusal->may_have_applied) refusal_ = refusal->why;
-    if (refusal != nullptr || is_done()) leave();
+    refusal != nullptr ? leave() : leave_if_done();
   }
 
   void on_state(const StateChanged& change) {
@@ -106,6 +113,9 @@ class Errand final : CallSession::Listener {
     }
   }
 
+  void leave_if_done() {
+    if (is_done() && (!wants_link_ || native_.is_link_known())) leave();
+  }
   void leave() {
     if (!std::exchange(is_leaving_, true)) session_.leave(boot_time());
   }
@@ -116,6 +126,7 @@ class Errand final : CallSession::Listener {
 
   std::vector<Request> requests_;
   size_t answered_ = 0;
+  bool wants_link_ = false;
   bool has_asked_ = false;
   bool is_leaving_ = false;
   bool is_displaced_ = false;
@@ -142,7 +153,7 @@ OwnedCall create_as_owner(const NewCall& wishes) {
     orders.push_back({.kind = RequestKind::kSetTitle, .text = wishes.title});
   const CallOptions options{
       .rendezvous = wishes.rendezvous, .identity = wishes.owner, .token = wishes.token};
-  return Errand(options, std::move(orders)).run(boot_time() + kPatience);
+  return Errand(options, std::move(orders)).create(boot_time() + kPatience);
 }
 
 void order_as_owner(const std::string& owner, const std::string& invite, const Request& order) {

@@ -38,7 +38,11 @@ class NativeSession final : private Platform {
 
   // What a browser opens to join. Empty until one of the call's servers has named its page.
   std::string meeting_link() const { return page_finder_.link_to(session_->invite()); }
-  void when_link_is_known(std::function<void()> tell) { page_finder_.when_found(std::move(tell)); }
+  // It has a link, or the servers have said that they serve no page.
+  bool is_link_known() const { return page_finder_.is_settled(); }
+  void when_link_is_known(std::function<void()> tell) {
+    page_finder_.when_settled(std::move(tell));
+  }
 
   const Address& address() const { return socket_.address(); }
   const std::filesystem::path& state_dir() const { return storage_->path(); }

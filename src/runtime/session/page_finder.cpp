@@ -19,6 +19,7 @@ PageFinder::PageFinder(EventLoop& loop, AskAll ask_all)
 }
 
 void PageFinder::ask() {
+  answers_ = 0;
   ask_all_(gateway::as_datagram(gateway::PageAsk{nonce_}));
   timer_.set(loop_.now() + kFirstRepeat * (1 << std::min(asked_++, kMostDoublings)));
 }
@@ -31,9 +32,12 @@ bool PageFinder::on_datagram(ByteView datagram, const Invite& invite) {
       url_.empty() && std::ranges::any_of(invite.rendezvous, [&](const HostPort& server) {
         return gateway::may_serve_page_of(host, server.host);
       });
-  if (is_found || invite.rendezvous.size() == 1 || asked_ >= kFewestAsks) timer_.set(kNever);
+  const bool settles =
+      !is_settled() && (++answers_ >= invite.rendezvous.size() || asked_ >= kFewestAsks);
+  if (!is_found && !settles) return true;
+  timer_.set(kNever);
   if (is_found) url_ = answer->url;
-  if (is_found && tell_) tell_();
+  if (tell_) tell_();
   return true;
 }
 

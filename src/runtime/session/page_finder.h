@@ -21,7 +21,9 @@ class PageFinder {
   bool on_datagram(ByteView datagram, const Invite& invite);
   // Empty until a page has been found.
   std::string link_to(const Invite& invite) const;
-  void when_found(std::function<void()> tell) { tell_ = std::move(tell); }
+  // A page has been found, or the servers have said that there is none.
+  bool is_settled() const { return timer_.due() == kNever; }
+  void when_settled(std::function<void()> tell) { tell_ = std::move(tell); }
 
  private:
   void ask();
@@ -31,6 +33,7 @@ class PageFinder {
   std::function<void()> tell_;
   uint64_t nonce_;
   int asked_ = 0;
+  size_t answers_ = 0;  // since it last asked
   std::string url_;
   Timer timer_{loop_, [this] { ask(); }};
 };
