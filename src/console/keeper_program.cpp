@@ -7,6 +7,8 @@
 #include "runtime/net/addresses.h"
 #include "runtime/os/entropy.h"
 #include "runtime/os/files.h"
+#include "runtime/os/or_throw.h"
+#include "session/groups.h"
 #include "session/text.h"
 
 namespace lanternhall {
@@ -62,6 +64,23 @@ fs::path default_folder(const Address& bound, bool is_passing) {
   }
 }
 
+std::vector<Address> addresses_of(const std::string& url) {
+  try {
+    return resolve(or_throw(site_of(as_origin(url))));
+  } catch (const std::runtime_error&) {
+    return {};
+  }
+}
+
+// A page whose name leads nowhere is served by nobody yet.
+bool is_elsewhere(const PageUrls& page) {
+  if (page.own.empty() || std::ranges::count(page.own, page.shared) > 0) return false;
+  const std::vector<Address> shared = addresses_of(page.shared);
+  return !shared.empty() && std::ranges::none_of(page.own, [&](const std::string& url) {
+    return std::ranges::find_first_of(shared, addresses_of(url)) != shared.end();
+  });
+}
+
 // For a stopped server. `mark` gives what to tell the operator.
 void mark_folder(const KeeperOptions& options, const Address& listen, std::string_view verb,
                  const std::function<std::string_view(const keeper::Folder&)>& mark) {
@@ -80,7 +99,7 @@ void mark_folder(const KeeperOptions& options, const Address& listen, std::strin
 }  // namespace
 
 KeeperProgram::KeeperProgram(EventLoop& loop, ServerThreads& threads, const KeeperOptions& options,
-                             bool is_passing)
+                             bool is_passing, const PageUrls& page)
     : loop_(loop),
       threads_(threads),
       options_(service_options(options)),
@@ -104,6 +123,8 @@ KeeperProgram::KeeperProgram(EventLoop& loop, ServerThreads& threads, const Keep
         partners_.emplace(loop, options.servers, options.position, threads.address());
     options_.servers = names.addresses();
     options_.server = names.own_place();
+    // Only a new store needs to know, so no later start waits for these names.
+    options_.page_is_elsewhere = !fs::exists(path_ / "keeper.db") && is_elsewhere(page);
     for (const std::string& failure : names.failures()) tell(failure + ". The keeper keeps trying");
   }
   open();

@@ -26,13 +26,18 @@ struct KeeperOptions {
   bool moved = false;
 };
 
+struct PageUrls {
+  std::string shared;            // --page-url
+  std::vector<std::string> own;  // --urls
+};
+
 // The keeper's part of the rendezvous program: its folder, its options and its metrics.
 class KeeperProgram {
  public:
   // With no folder given and none to be had, it says so and keeps no logs. Otherwise it throws
   // std::runtime_error, naming the cause. `is_passing`: the address was any free port.
   KeeperProgram(EventLoop& loop, ServerThreads& threads, const KeeperOptions& options,
-                bool is_passing);
+                bool is_passing, const PageUrls& page);
   ~KeeperProgram();
 
   // On the thread of the datagram's shard.

@@ -172,7 +172,8 @@ class RendezvousProgram {
   RendezvousProgram(const RendezvousOptions& options, const std::optional<web::Ports>& ports)
       : threads_(parse_address(options.listen), options.threads),
         server_(real_suite(), random_secret(), threads_.of_shard(0), options.max_calls, kShards),
-        keeper_(loop_, threads_, options.keeper, parse_host_port(options.listen).port == 0) {
+        keeper_(loop_, threads_, options.keeper, parse_host_port(options.listen).port == 0,
+                {options.page_url, options.urls}) {
     if (ports) {
       const web::Greeting greeting = greeting_of(options, threads_.address(), keeper_);
       web_.emplace(

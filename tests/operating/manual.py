@@ -7,7 +7,7 @@ from harness import ROOT
 # test_growing.py runs these, and follow_the_page.py all others.
 GROWING = {"Copy the settings", "Start the new servers", "Copy the group's key",
            "List the group", "Give it new calls", "Copy the server", "Stop the old machine",
-           "Start the new machine"}
+           "Start the new machine", "Finalise the group"}
 
 
 def steps_in_manual() -> dict[str, str]:

@@ -128,10 +128,14 @@ def test_a_server_moves_though_its_old_machine_cannot_be_stopped(site: Site) -> 
 
 def test_an_added_group_asks_for_the_first_groups_tokens(site: Site) -> None:
     a, _, _ = site.set_up_group("abc")
+    wait_until(lambda: not site.figure(a, "keeper_awaits_finalising"), "it to finalise itself")
     site.operate(a, f"""echo the-only-token >/etc/lanternhall/tokens
         echo OPTIONS=--page-dir {ROOT}/meet/page --threads 1 --token-file /etc/lanternhall/tokens \\
           >>/etc/lanternhall/rendezvous.conf""")
-    site.set_up_group("def")
+    d, _, _ = site.set_up_group("def")
+    assert site.figure(d, "keeper_awaits_finalising") == 1
+    site.operate(d, STEPS["Finalise the group"])
+    assert site.figure(d, "keeper_awaits_finalising") == 0
     start = site.spawn([PROGRAM, "start", "--rendezvous", f"d.{PAGE}:7100", "--name", "ada",
                         "--state-dir", site.folder / "ada"], stderr=subprocess.PIPE)
     assert start.wait(60) == 1 and start.stderr and b"operator's token" in start.stderr.read()

@@ -59,6 +59,16 @@ def test_a_new_call_passes_over_a_group_that_is_down(groups: Groups) -> None:
     assert servers_of(groups, "first") == 1
 
 
+def test_only_the_group_that_serves_the_page_finalises_itself(groups: Groups) -> None:
+    """That page might still be an earlier release's, which must be able to join every call."""
+    wait_until(lambda: groups.log.read_text().count("is finalised") >= 3, "the first group")
+    time.sleep(2)
+    assert groups.log.read_text().count("is finalised") == 3
+    second = next(groups.folder.glob("state/*-7103"))
+    assert f"lanternhall finalise --state-dir {second}" in groups.log.read_text()
+    subprocess.run([PROGRAM, "finalise", "--state-dir", second], check=True)
+
+
 def test_a_call_that_names_its_servers_is_not_moved(groups: Groups, tmp_path: Path) -> None:
     with Call(tmp_path, groups.network) as call:
         peer = call.add("ada", True, servers=groups.names(1))

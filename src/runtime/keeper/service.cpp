@@ -57,7 +57,7 @@ Service::Service(EventLoop& loop, ServerThreads& threads, const Folder& folder,
     review_room();
     review_stalls();
     review_release();
-    if (finalised() < this_release() && !began_empty_) tell_(unfinished_upgrade());
+    if (finalised() < this_release() && !finalises_itself_) tell_(unfinished_upgrade());
     purge();
   } catch (...) {
     stop();
@@ -210,8 +210,8 @@ ServerConfig Service::config_for(const ServiceOptions& options) {
     restore = !has_partners_;
   }
   if (!is_copy_) writer_.adopt();
-  began_empty_ = !owner;
-  if (began_empty_ && !has_partners_) writer_.finalise(this_release());
+  finalises_itself_ = !owner && !options.page_is_elsewhere;
+  if (finalises_itself_ && !has_partners_) writer_.finalise(this_release());
   commons_->finalised = writer_.finalised();
   if (owner != key) writer_.set_owner(key);
   // So that each thread spends the same share of its time on them, however many shards it has.

@@ -19,6 +19,9 @@ struct ServiceOptions {
   uint64_t max_bytes = UINT64_MAX;
   Limits limits;
   bool reports_activity = false;
+  // Another group serves the page, which may still be an earlier release's. So a new store waits
+  // for the operator to finalise it.
+  bool page_is_elsewhere = false;
 };
 
 // A lone server's folder is a copy, and only the operator knows whether it is the latest.
@@ -119,7 +122,7 @@ class Service {
   size_t place_;
   bool has_moved_;
   bool is_copy_ = false;
-  bool began_empty_ = false;
+  bool finalises_itself_ = false;
   const std::shared_ptr<Commons> commons_ = std::make_shared<Commons>();
   std::filesystem::path key_file_;
   Secret secret_{};

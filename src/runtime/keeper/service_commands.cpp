@@ -107,7 +107,7 @@ void Service::review_release() {
     if (partner) wanted = std::max(wanted, partner->finalised);
   }
   // Three new servers have no earlier release to go back to.
-  if (began_empty_ && now.counters.records == 0 && obstacle_to_finalising(now).empty())
+  if (finalises_itself_ && now.counters.records == 0 && obstacle_to_finalising(now).empty())
     wanted = this_release();
   if (wanted > finalised() && wanted <= this_release()) finalise_soon(wanted);
 }
