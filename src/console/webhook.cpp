@@ -6,6 +6,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "core/log/store/seating.h"
 #include "json/json_events.h"
 #include "runtime/os/entropy.h"
 #include "session/text.h"
@@ -42,15 +43,28 @@ std::string signature_of(const Bytes& secret, std::string_view text) {
                            sodium_base64_VARIANT_ORIGINAL);
 }
 
-Json json_of(const Activity& activity) {
+// A reopening may use positions again that a lost disk had, so its events count on from the second
+// at which its history began. Other calls keep their small numbers. So do all while a server may
+// still run release 0.6.0, since the three must agree.
+uint64_t sequence_of(const Activity& activity, Release finalised) {
+  constexpr Term kLeastTermOfAReopening = 1000;
+  constexpr uint64_t kMostEntriesInASecond = 100'000;
+  if (finalised < Release::of(0, 6, 1) || activity.reign.term < kLeastTermOfAReopening)
+    return activity.at.position;
+  return control::start_of(activity.reign.history) * kMostEntriesInASecond + activity.at.position;
+}
+
+Json json_of(const Activity& activity, Release finalised) {
   constexpr std::array kTypes{"meeting.started", "member.joined",  "member.left",
                               "meeting.ended",   "meeting.silent", "meeting.resumed"};
   const auto kind = static_cast<size_t>(activity.kind);
   const std::string call = fmt::format("{:02x}", fmt::join(activity.record, ""));
   std::string id = fmt::format("{}-{}-{}-{}", call, activity.at.term, activity.at.position, kind);
   if (activity.heard != Duration{}) id += fmt::format("-{}", activity.heard / 1ms);
-  Json event{
-      {"id", id}, {"type", kTypes.at(kind)}, {"call", call}, {"sequence", activity.at.position}};
+  Json event{{"id", id},
+             {"type", kTypes.at(kind)},
+             {"call", call},
+             {"sequence", sequence_of(activity, finalised)}};
   if (activity.kind == Activity::Kind::kJoined || activity.kind == Activity::Kind::kLeft)
     event["member"] = fmt::format("{:016x}", static_cast<uint64_t>(activity.member));
   if (activity.time_ms != 0) event["time_ms"] = activity.time_ms;
@@ -99,7 +113,7 @@ void Webhook::run(const std::stop_token& stop) {
     };
     for (const keeper::ActivityBatch& batch : batches) {
       for (const Activity& activity : batch.activities) {
-        events.push_back(json_of(activity));
+        events.push_back(json_of(activity, service_.finalised()));
         if (events.size() == kMostEvents) flush();
       }
     }

@@ -1,12 +1,12 @@
 #include "web/post.h"
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <boost/beast/http/write.hpp>
+#include <deque>
 #include <regex>
 
 #include "web/stream.h"
@@ -18,6 +18,46 @@ namespace http = boost::beast::http;
 using asio::ip::tcp;
 
 constexpr Duration kAnswerWithin = 15s;
+constexpr Duration kNextAddressAfter = 250ms;  // see RFC 8305
+constexpr uint32_t kMostHeaderBytes = 256 * 1024;
+
+using Deadline = std::chrono::steady_clock::time_point;
+
+// An address that is silent must not hide one that works, so the attempts overlap.
+Socket connect(asio::io_context& context, const Url& url, Deadline give_up_at,
+               const std::stop_token& stop) {
+  error_code failure;
+  const auto addresses = tcp::resolver(context).resolve(url.host, url.port, failure);
+  std::deque<Socket> attempts;
+  Socket* connected = nullptr;
+  size_t failed = 0;
+  const auto wait_until = [&](Deadline deadline) {
+    context.restart();
+    while (!connected && failed < attempts.size() && !stop.stop_requested() &&
+           context.run_one_until(std::min(deadline, give_up_at)) > 0)
+      continue;
+  };
+  for (auto next = addresses.begin(); next != addresses.end() && !connected; ++next) {
+    Socket& socket = attempts.emplace_back(context);
+    socket.async_connect(next->endpoint(), [&, own = &socket](error_code error) {
+      if (!error) return void(connected = own);
+      failure = error;
+      ++failed;
+    });
+    wait_until(std::chrono::steady_clock::now() + kNextAddressAfter);
+  }
+  wait_until(give_up_at);
+  if (!connected) {
+    throw std::runtime_error(failed < attempts.size() ? "it did not answer in time"
+                                                      : failure.message());
+  }
+  Socket socket = std::move(*connected);
+  // The other attempts refer to this function's variables, so they must end here.
+  for (Socket& other : attempts) other.close(failure);
+  context.restart();
+  context.poll();
+  return socket;
+}
 
 TlsSession session_with(const std::string& host) {
   static const std::shared_ptr<SSL_CTX> context = [] {
@@ -67,15 +107,7 @@ unsigned post(const Url& url, const Headers& headers, const std::string& body,
     return *std::exchange(outcome, std::nullopt);
   };
 
-  std::vector<asio::generic::stream_protocol::endpoint> addresses;
-  error_code failure;
-  for (const auto& found : tcp::resolver(context).resolve(url.host, url.port, failure))
-    addresses.emplace_back(found.endpoint());
-  if (failure) throw std::runtime_error(failure.message());
-  Socket socket(context);
-  asio::async_connect(socket, addresses, note);
-  if ((failure = finish())) throw std::runtime_error(failure.message());
-
+  Socket socket = connect(context, url, give_up_at, stop);
   TlsSession tls = url.is_secure ? session_with(url.host) : nullptr;
   const SSL* const session = tls.get();
   Stream stream(std::move(socket), std::move(tls));
@@ -85,19 +117,22 @@ unsigned post(const Url& url, const Headers& headers, const std::string& body,
   request.keep_alive(false);
   request.prepare_payload();
   http::async_write(stream, request, note);
-  failure = finish();
+  error_code failure = finish();
   if (session != nullptr && SSL_get_verify_result(session) != X509_V_OK) {
     throw std::runtime_error(std::string("its certificate is not trusted: ") +
                              X509_verify_cert_error_string(SSL_get_verify_result(session)));
   }
   if (failure) throw std::runtime_error(failure.message());
 
-  boost::beast::flat_buffer buffer;
-  http::response_parser<http::empty_body> answer;
-  answer.skip(true);
-  http::async_read_header(stream, buffer, answer, note);
-  if ((failure = finish())) throw std::runtime_error(failure.message());
-  return answer.get().result_int();
+  // Any number of interim answers may come first, even unasked. See RFC 9110, section 15.2.
+  for (boost::beast::flat_buffer buffer;;) {
+    http::response_parser<http::empty_body> answer;
+    answer.skip(true);
+    answer.header_limit(kMostHeaderBytes);
+    http::async_read_header(stream, buffer, answer, note);
+    if ((failure = finish())) throw std::runtime_error(failure.message());
+    if (const unsigned status = answer.get().result_int(); status / 100 != 1) return status;
+  }
 }
 
 }  // namespace lanternhall::web

@@ -98,5 +98,51 @@ TEST_F(Webhook, AHostThatBeginsAnotherMeetingResumesNothing) {
   EXPECT_THAT(reported_within(5s), IsEmpty());
 }
 
+TEST_F(Webhook, AMarkThatEndsNoMeetingHidesNeitherItsSilenceNorItsResumption) {
+  ASSERT_TRUE(ada.say("joins", {kJoin}));
+  ada.is_up = false;
+  ASSERT_THAT(reported_within(20s), ElementsAre(kJoined, kSilent));
+  ASSERT_TRUE(bo.host() && bo.say("closes the backlog", {Change::meeting()}));
+  EXPECT_THAT(reported_within(5s), ElementsAre(kResumed));
+  set_cut(bo, {1, 2});  // so that the first server is the last to hear it, and the one to report
+  EXPECT_THAT(reported_within(5s), IsEmpty());
+  bo.is_up = false;
+  EXPECT_THAT(reported_within(20s), ElementsAre(kSilent));
+}
+
+TEST_F(Webhook, AServiceThatHostsAfterTheEndIsNoMeeting) {
+  ASSERT_TRUE(ada.say("ends", {{.kind = Change::Kind::kPresence, .presence = {.ended = true}}}));
+  ASSERT_TRUE(ada.say("a service joins", {Change::admit(bo.id())}));
+  set_cut(ada, {0, 1, 2});
+  EXPECT_THAT(reported_within(20s), ElementsAre(kEnded));
+  bed.heal();
+  EXPECT_THAT(reported_within(20s), IsEmpty());
+}
+
+TEST_F(Webhook, ASilenceIsReportedThoughAnotherServerRestarts) {
+  ada.is_up = false;
+  bed.run_for(3s);
+  bed.restart(1);
+  EXPECT_THAT(reported_within(20s), ElementsAre(kSilent));
+}
+
+TEST_F(Webhook, ASilenceIsReportedThoughAllServersRestart) {
+  reported_within(4min);  // after which a start replays none of the call's rows
+  ada.is_up = false;
+  for (const size_t server : {0, 1, 2}) bed.restart(server);
+  EXPECT_THAT(reported_within(30s), ElementsAre(kSilent));
+  ada.is_up = true;
+  EXPECT_THAT(reported_within(20s), ElementsAre(kResumed));
+}
+
+TEST_F(Webhook, AHostThatHasNotFoundARestartedServerAgainIsNotSilent) {
+  reported_within(4min);
+  set_cut(ada, {0});
+  bed.restart();
+  EXPECT_THAT(reported_within(3min), IsEmpty());
+  ada.is_up = false;
+  EXPECT_THAT(reported_within(1min), ElementsAre(kSilent));
+}
+
 }  // namespace
 }  // namespace lanternhall::keeper::testing

@@ -3,6 +3,7 @@
 import base64
 import hmac
 import json
+import socket
 import ssl
 import threading
 import time
@@ -15,6 +16,8 @@ import pytest
 
 from harness import Call, Event, wait_until
 from harness.keeper import Server
+from harness.preload import preload
+from tests.console.test_operator_commands import back_up, reopen
 from tests.web.test_entrances import issue
 
 SECRET = bytes(range(32))
@@ -27,6 +30,7 @@ class Backend(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Handler)
         self.status = 204
         self.refused = 0
+        self.is_wordy = False
         self.events: list[Event] = []
         self.secret_file = folder / "webhook.secret"
         self.secret_file.write_bytes(b"whsec_" + base64.b64encode(SECRET) + b"\r\n")
@@ -60,7 +64,10 @@ class Handler(BaseHTTPRequestHandler):
             self.server.events += json.loads(body)["events"]
         else:
             self.server.refused += 1
+        if self.server.is_wordy:
+            self.wfile.write(b"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 103 Early Hints\r\n\r\n")
         self.send_response(status)
+        self.send_header("Set-Cookie", "x" * (20_000 if self.server.is_wordy else 1))
         self.end_headers()
 
 
@@ -153,6 +160,66 @@ def test_three_servers_agree_on_ids_and_tell_of_a_meeting_that_falls_silent(
     ada.resume()
     wait_until(lambda: latest() == "meeting.resumed", "its end", 60)
     assert {event["type"] for event in backend.events[6:]} == {"meeting.silent", "meeting.resumed"}
+
+
+def test_interim_answers_and_long_headers_repeat_no_post(call: Call, backend: Backend) -> None:
+    backend.is_wordy = True
+    start(call, backend.options())
+    backend.wait_for("started", "joined")
+    call.gather(1)
+    backend.wait_for("started", "joined", "joined")
+    assert len(backend.events) == 3
+
+
+TWO_ADDRESSES = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <netdb.h>
+#include <string.h>
+int getaddrinfo(const char *name, const char *port, const struct addrinfo *hints,
+                struct addrinfo **found) {
+  __typeof__(getaddrinfo) *real = dlsym(RTLD_NEXT, "getaddrinfo");
+  if (!name || strcmp(name, "app.example") != 0) return real(name, port, hints, found);
+  return real("127.0.0.2", port, hints, found) ||
+         real("127.0.0.1", port, hints, &(*found)->ai_next);
+}
+"""
+
+
+def test_an_address_that_is_silent_hides_no_other(
+        call: Call, backend: Backend, monkeypatch: pytest.MonkeyPatch) -> None:
+    preload(monkeypatch, call.folder, TWO_ADDRESSES)
+    address = "127.0.0.2", backend.server_port
+    # A listener whose queue is full answers no further connection.
+    with socket.create_server(address, backlog=0), socket.create_connection(address):
+        start(call, backend.options("http://app.example"))
+        backend.wait_for("started", "joined")
+
+
+def test_events_after_a_restore_sort_after_those_that_it_lost(call: Call, backend: Backend) -> None:
+    server = start(call, backend.options())
+    backend.wait_for("started", "joined")
+    ada = call.peers["ada"]
+    ada.stop()
+    backup = back_up(server, call.folder / "backup")
+    (bo,) = call.gather(1)
+    for _ in range(20):
+        bo.chat().acked()
+    bo.stop()
+    wait_until(lambda: [e["type"] for e in backend.in_order()].count("meeting.ended") == 2, "ends")
+    before = backend.in_order()
+    server.kill()
+    server.folder = backup
+    server.start()
+    call.restart(ada)
+    reopen(ada)
+
+    def start_of_the_third() -> Event | None:
+        return next((event for event in backend.in_order()
+                     if event not in before and event["type"] == "meeting.started"), None)
+
+    started = wait_until(start_of_the_third, "the next meeting", 60)
+    assert started and before[-1]["sequence"] < started["sequence"] < 2**53
 
 
 @pytest.mark.parametrize("host, is_trusted, cause", [

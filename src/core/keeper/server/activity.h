@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "core/keeper/server/partner.h"
+#include "core/keeper/server/unheard_hosts.h"
 
 namespace lanternhall::keeper {
 
@@ -18,7 +18,7 @@ namespace lanternhall::keeper {
 // winner who writes, and the servers then copy the entry from each other, for the next host.
 class ActivityReader {
  public:
-  ActivityReader(ServerContext& context, const std::deque<Partner>& partners);
+  ActivityReader(ServerContext& context, std::deque<Partner>& partners);
 
   void poll();
   // Returns the activity in the next stretch of rows. It returns the same until that is
@@ -43,6 +43,8 @@ class ActivityReader {
 
   ServerContext& context_;
   const std::deque<Partner>& partners_;
+  std::array<Run, kMaxServers> partners_runs_{};
+  UnheardHosts unheard_hosts_;
   bool is_refilling_ = false;
   Ripening settled_{.since = context_.now};
   Ripening overdue_{.since = context_.now};

@@ -146,7 +146,7 @@ struct Hosting {
   }
 };
 
-// A host is heard again after a silence, while the log has a meeting. It is only for the webhook.
+// A host is heard again after a silence. It is only for the webhook.
 struct Resumption {
   Duration heard{};  // see Calendar
   LogEnd at;

@@ -10,7 +10,6 @@
 namespace lanternhall::keeper {
 namespace {
 
-constexpr Duration kSilentAfter = 12s;  // which allows for a host that writes only every 5 s
 constexpr Duration kUnknownSilence = 24h;
 
 }  // namespace
@@ -21,7 +20,7 @@ void Record::hear_host(Duration age) {
   const bool is_first = !std::exchange(host_heard_, sent);
   const bool goes_on = age <= kSilentAfter;
   const bool begins = goes_on && !head_.hosting.goes_on;
-  if (begins && head_.hosting.heard != Duration{} && !access().additions.is_closed)
+  if (begins && head_.hosting.heard != Duration{} && journal_.meta().reported)
     append_row({id_, Resumption{sent, log().node.end}});
   if (is_first || begins) set_hosting({sent, goes_on});
 }
@@ -65,12 +64,22 @@ bool Record::review_hosting() {
   return hears_host();
 }
 
+void Record::end_earlier_hosting() {
+  if (const std::optional<Duration> heard = host_last_heard()) set_hosting({*heard});
+}
+
 void Record::set_hosting(const Hosting& hosting) {
-  head_.hosting = hosting;
   const uint64_t last_used = head_.minute;
   append_row({id_, hosting});
-  head_.hosting_row = head_.through;
+  note_hosting(hosting, head_.through);
   if (!hosting.goes_on) head_.minute = last_used;
+}
+
+void Record::note_hosting(const Hosting& hosting, RowId row) {
+  head_.hosting = hosting;
+  // A row that only ends an earlier run's hosting lies behind a stop that the host did not outlast.
+  if (hosting.goes_on || journal_.meta().calendar.end_of_run_at(hosting.heard) != hosting.heard)
+    head_.hosting_row = row;
 }
 
 }  // namespace lanternhall::keeper

@@ -36,10 +36,7 @@ void Record::replay(RowId id, const Row& row) {
   if (const auto* fate = std::get_if<Fate>(&row.body)) head_.removed = fate->removed;
   if (const auto* deletion = std::get_if<Deletion>(&row.body)) apply(*deletion);
   if (const auto* promises = std::get_if<Promises>(&row.body)) head_.promises = *promises;
-  if (const auto* hosting = std::get_if<Hosting>(&row.body)) {
-    head_.hosting = *hosting;
-    head_.hosting_row = id;
-  }
+  if (const auto* hosting = std::get_if<Hosting>(&row.body)) note_hosting(*hosting, id);
   if (const auto* suspension = std::get_if<Suspension>(&row.body)) head_.suspension = *suspension;
   if (const auto* vacancy = std::get_if<Vacancy>(&row.body)) head_.vacancy = *vacancy;
   const auto* item = std::get_if<ItemRow>(&row.body);

@@ -122,6 +122,7 @@ class Record {
   // Where the host's next item must follow. Nothing if the server lacks the base.
   std::optional<Link> reached() const;
 
+  static constexpr Duration kSilentAfter = 12s;  // which allows for a host that writes every 5 s
   // Notes a heartbeat that was sent that long ago.
   void hear_host(Duration age);
   bool hears_host() const { return host_heard_ && head_.hosting.goes_on; }
@@ -133,6 +134,8 @@ class Record {
   bool is_long_vacant(Duration uptime) const;
   // Records it if the host has fallen silent. Returns true while the host is heard.
   bool review_hosting();
+  // Records that the host, which was being heard when an earlier run ended, has not been since.
+  void end_earlier_hosting();
 
   // No host has ever admitted that member.
   bool is_stranger(MemberId member) const { return !access().reads_after(member); }
@@ -143,6 +146,7 @@ class Record {
 
   Copy own_copy() const;
   const Copy& copy_at(size_t server) const { return copies_[server]; }
+  void forget_host_heard_by(size_t server) { copies_[server].hears_host = false; }
   // A quorum is known to hold that item of the log, or a later host has built on it.
   bool is_committed(const Tip& item) const;
   // Notes a partner's copy. It follows that partner's removal, or undoes one that the partner's log
@@ -200,6 +204,7 @@ class Record {
   void count_row(RowId id, size_t bytes);
   std::optional<Duration> host_last_heard() const;
   void set_hosting(const Hosting& hosting);
+  void note_hosting(const Hosting& hosting, RowId row);
   void note_vacancy(const Item& item);
   void append_row(const Row& row);
 

@@ -135,6 +135,10 @@ void Records::review_hosting(Time now, Alarm& alarm) {
   }
 }
 
+void Records::forget_hosts_heard_by(size_t server) {
+  for (auto& [id, loaded] : loaded_) loaded.record.forget_host_heard_by(server);
+}
+
 void Records::poll(Time now, Alarm& alarm, const std::function<bool(const RecordId&)>& is_in_use) {
   if (now < review_at_) return alarm.no_later_than(review_at_);
   for (size_t n = 0; n < kReviewsAtOnce && !reviews_.empty() && reviews_.front().due <= now; ++n) {

@@ -32,6 +32,8 @@ class Records {
   void tidy(Record& record);
   // While any host is heard, this writes the calendar often, so that the time of a crash is known.
   void review_hosting(Time now, Alarm& alarm);
+  // Call this when that partner has restarted, since it then no longer hears any host.
+  void forget_hosts_heard_by(size_t server);
   // Saves a loaded record's head with the next batch.
   void save(const RecordId& id);
   // Call this at a start, once the calendar has counted the stop.

@@ -138,6 +138,7 @@ struct Activity {
   // For kSilent and kResumed, which can repeat at one end of the log: when this server heard the
   // host, as a stamp of its Calendar. `time_ms` is then that moment by this server's date.
   Duration heard{};
+  Reign reign;  // in which the item at `at` was stored
 };
 
 struct ActivityBatch {
