@@ -148,7 +148,7 @@ def run_groups(network: Network, folder: Path, *words: object) -> Iterator[subpr
         process = network.spawn([
             "setsid", "--wait", PROGRAM, "groups", "--groups-file", folder / "groups",
             "--state-dir", folder / "state", "--key-file", folder / "key",
-            "--page-url", "http://meet.example", *words, "--", "--page-dir", ROOT / "meet/page",
+            "--page-url", "http://localhost", *words, "--", "--page-dir", ROOT / "meet/page",
             "--threads", 1], stdout=log, stderr=log)
     try:
         yield process
