@@ -16,6 +16,8 @@ Comparing the partners' calendars would survive their restarts too. It was rejec
 
 ## What is left
 
+Each of these has a test in `KnownIssueOfErasure` that is expected to fail.
+
 **A stop of a lone server, or of all three.** A server that was off for 60 days and one whose clock gained 60 days have the same disk and the same clocks. To hide the chat without erasing it does not help. A member that is once given a line without its text has passed that line for good, so in the second case it would lose acknowledged chat. The members' dates cannot decide either, as `ADateThatIsAheadErasesNothingThoughAllCallersShareIt` shows.
 
 **An empty server that is filled before such a stop is stated** keeps its partners' younger ages. Two ways were weighed, and neither was built. If a server passed each erasure on, one mistyped length at one server would erase chat on all three. If the new server listed its partners' stop as its own, it would count that stop twice for every line that came from a partner which had already been told. Both turn late erasure into early erasure. To empty the server again cures it.

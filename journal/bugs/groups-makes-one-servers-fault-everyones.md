@@ -8,6 +8,6 @@
 
 **Fix.** Each server has its own lookup, fault and retries. The program ends only if no server has ever run and none can. It treats SIGHUP as a server does. A name that leads to one of the loopback addresses which installers write is served on every address.
 
-**Tests.** The last five tests of `tests/process/test_groups.py` that run `groups`.
+**Tests.** `test_a_damaged_store_and_a_name_that_is_gone_hold_up_no_other_server`, `test_a_server_starts_once_its_name_leads_here_and_a_hangup_stops_none` and `test_a_name_that_the_installer_put_on_loopback_is_served_on_every_address`.
 
 **Cost.** It looks up the other machines' names every 5 s, unless `--host` is given.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "keeper/bed.h"
 
@@ -423,6 +424,56 @@ TEST_F(RebootOfOne, KeepsTheLengthThatTheOperatorHasStated) {
   bed.restart_after(0, 1h);
   bed.run_for(10s);
   EXPECT_EQ(lasted(), 1h);
+}
+
+// These are expected to fail. journal/bugs/a-rebooted-server-serves-expired-chat.md says why.
+TEST(KnownIssueOfErasure, ALoneServerErasesChatThatExpiredDuringAStopThatNobodyStates) {
+  Bed bed{1, 1, {.chat_days = 1}};
+  Member& ada = bed.add(1);
+  ASSERT_TRUE(ada.create());
+  write_line(bed, ada, "old");
+  bed.server().config().wall_clock += 60 * kDay;
+  bed.restart();
+  bed.run_for(5min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(bed.texts_on_disks(), 0), "texts_on_disks");
+}
+
+TEST(KnownIssueOfErasure, AServerThatWasFilledBeforeAStopWasStatedErasesWithItsPartners) {
+  Bed bed{3, 1, {.chat_days = 1}};
+  Member& ada = bed.add(1);
+  ASSERT_TRUE(ada.create());
+  write_line(bed, ada, "old");
+  for (const size_t server : {0, 1, 2}) {
+    bed.server(server).config().wall_clock += 60 * kDay;
+    bed.restart(server, server == 0 ? kLongAgo : kNever);
+  }
+  ASSERT_TRUE(bed.run_until([&] { return bed.serves(0); }));
+  for (const size_t server : {1, 2}) bed.state_last_stop(server, 60 * kDay);
+  bed.run_for(5min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(bed.texts_on_disks(), 0), "texts_on_disks");
+}
+
+TEST(KnownIssueOfErasure, AServerThatMissedADeletionSendsNoDeletedText) {
+  constexpr size_t kLength = 800;
+  Bed bed{3};
+  Member& ada = bed.add(1);
+  ASSERT_TRUE(ada.create());
+  write_line(bed, ada, std::string(kLength, 'x'));
+  bed.run_for(1s);
+  for (const Address& other : {ada.address, Bed::address_of(1), Bed::address_of(2)})
+    bed.set_cut(Bed::address_of(0), other);
+  ASSERT_TRUE(ada.say("deletes", {ada.endorsed(Change::deletion())}));
+  bed.run_for(10s);
+  Member& reader = bed.add(1);
+  for (const size_t sound : {1, 2}) bed.set_cut(reader.address, Bed::address_of(sound));
+  size_t longest = 0;
+  bed.tap = [&](const Address& /*from*/, const Address& to, Bytes& datagram) {
+    if (to == reader.address) longest = std::max(longest, datagram.size());
+    return true;
+  };
+  reader.client.read(0);
+  bed.run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, kLength), "longest");
 }
 
 TEST(Calendar, AMessageThatWaitedMakesNoStopSeemLonger) {

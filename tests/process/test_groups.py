@@ -220,3 +220,21 @@ def test_groups_ends_if_no_server_can_start(call: Call) -> None:
     (call.folder / "groups").write_text(f"1 {ip}:7100 https://{ip}:8443\n")
     with run_groups(call.network, call.folder) as process:
         assert process.wait(60) == 1 and "needs --certificate" in (call.folder / "log").read_text()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a group's key is derived from the name of its first server")
+def test_a_first_server_that_is_replaced_under_a_new_name_gets_its_groups_key(call: Call) -> None:
+    first, second, third, new = (call.network.add_host().ip for _ in range(4))
+
+    def key_at(ip: str, *group: str) -> str:
+        (call.folder / "groups").write_text("1 " + ",".join(f"{one}:7100" for one in group) + " "
+                                            + ",".join(f"http://{one}:8080" for one in group))
+        with run_groups(call.network, call.folder, "--host", ip):
+            wait_until(lambda: serves_at(ip, 8080), "the server")
+        return (call.folder / f"state/{ip}-7100/keeper.key").read_text()
+
+    key = key_at(second, first, second, third)
+    with run_groups(call.network, call.folder, "--host", second):
+        wait_until(lambda: serves_at(second, 8080), "a partner")
+        assert key_at(new, new, second, third) == key
