@@ -62,6 +62,10 @@ TEST_P(AServiceThatHosts, KeepsNoMuteStandingBeyondSixHours) {
   ASSERT_EQ(ask("ada", kMute, "bo"), "");
   for (const char* name : {"ada", "bo"}) call.kill(name);
   const Time gone = call.now();
+  // The bot ends their meeting only when somebody comes.
+  call.run_for(40s);
+  call.join("cy");
+  leave("cy");
   for (int hour = 0; hour < 6; ++hour) {
     call.run_for(1min);
     call.kill("bot");

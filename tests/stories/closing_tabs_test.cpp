@@ -82,7 +82,10 @@ TEST_P(ClosingTab, EndsNoMeetingIfTheOtherThenReloads) {
   call.join("cy");
   ASSERT_TRUE(call.settle());
   EXPECT_TRUE(is_muted("bo"));
-  EXPECT_EQ(call.chats("cy"), Names{"agenda"});
+  EXPECT_EQ(std::ranges::count(call.diary("ada").all<Applied>(), EventKind::kLeave, &Applied::kind),
+            0);
+  // It cannot tell this from two tabs that closed together.
+  EXPECT_EQ(call.chats("cy"), Names{});
 }
 
 INSTANTIATE_TEST_SUITE_P(HostOrGuest, ClosingTab, testing::Values("ada", "bo"));

@@ -255,9 +255,20 @@ void MeetingRules::check_device(NodeId node, NodeId speaker, Time captured) {
   }
 }
 
+// A service that hosts keeps people on the roster though they have gone. That is as if the call had
+// no host.
+bool MeetingRules::is_unattended() const {
+  for (NodeId node = 0; node < call_.nodes(); ++node) {
+    const Member& member = call_.members[node];
+    if (nodes_[node].is_present && !member.is_service && member.awake() && !member.disconnected)
+      return false;
+  }
+  return call_.members[call_.host()].is_service && has_people();
+}
+
 void MeetingRules::tick() {
   if (call_.can_acknowledge(call_.host())) {
-    hosted_at_ = call_.now;
+    if (!is_unattended()) hosted_at_ = call_.now;
     call_.servers_that_know_the_host = call_.network.servers_reached_by(call_.host());
   }
   was_hosted_ |= call_.host() != kNoNode;

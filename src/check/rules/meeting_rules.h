@@ -71,6 +71,7 @@ class MeetingRules {
   void follow_next_meeting(NodeId applier, const Applied& join);
   void follow_mute(NodeId applier, const Applied& event);
   bool has_people() const;
+  bool is_unattended() const;
   bool may_end_orders() const;
   bool must_end_orders() const;
   void note_company();

@@ -124,7 +124,7 @@ class ControlLog {
   control::ReopenRequests reopen_requests_{replica_, role_, keeper_election_};
   control::Exit exit_{replica_, role_,      outbox_,          joiner_,
                       view_,    diagnosis_, reopen_requests_, alarm_};
-  control::MeetingEnd meeting_end_{replica_, role_, outbox_, joiner_};
+  control::MeetingEnd meeting_end_{replica_, role_, outbox_, joiner_, exit_.farewells()};
   control::Applier applier_{replica_,    role_,        outbox_,  guests_,   joiner_,
                             event_push_, transfers_,   unmutes_, reporter_, reopen_requests_,
                             exit_,       meeting_end_, alarm_};

@@ -27,8 +27,9 @@ void Farewells::send_to_all(const auto& message) {
 void Farewells::say() {
   const Bytes leave = packed_leave(replica_.run(), 0);
   send_to_all(Submit{replica_.commit(), leave, true});
-  if (replica_.ledger().present(replica_.run()) && have_all_others_gone())
-    replica_.store.note_all_left_at(replica_.ledger().applied());
+  const Ledger& ledger = replica_.ledger();
+  if (ledger.present(replica_.run()) && !ledger.is_owed_goodbyes() && have_all_others_gone())
+    replica_.store.note_all_left_at(ledger.applied());
 }
 
 bool Farewells::have_all_others_gone() const {
@@ -43,7 +44,7 @@ bool Farewells::have_all_others_gone() const {
     return ledger.has_said_goodbye(member.id) ||
            (farewell != kept_.end() && farewell->second.boot == run);
   };
-  return !ledger.is_owed_goodbyes() && std::ranges::all_of(ledger.roster().members(), has_gone);
+  return std::ranges::all_of(ledger.roster().members(), has_gone);
 }
 
 void Farewells::say_closing() {

@@ -24,6 +24,7 @@ class Farewells {
     const auto kept = kept_.find(member);
     return kept != kept_.end() && !kept->second.may_reload;
   }
+  bool have_all_others_gone() const;
   void poll(Leader* leader);
 
  private:
@@ -33,7 +34,6 @@ class Farewells {
     bool may_reload = false;
   };
 
-  bool have_all_others_gone() const;
   void send_to_all(const auto& message);
   void keep(const RunId& run, bool may_reload);
 

@@ -150,7 +150,8 @@ AppendReply Follower::progress() {
           .owes_transfer = transfers_.is_owed_as_root(),
           .is_tab = replica_.context.config.is_tab,
           .release = this_release(),
-          .ballot_waits = replica_.attendance.ballot_waits()};
+          .ballot_waits = replica_.attendance.ballot_waits(),
+          .was_away = replica_.isolation.was_away()};
 }
 
 }  // namespace lanternhall::control

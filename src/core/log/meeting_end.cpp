@@ -5,7 +5,11 @@ namespace lanternhall::control {
 void MeetingEnd::review_isolation() {
   using enum Isolation::Finding;
   const bool had_company = replica_.isolation.has_kept_company();
-  const Isolation::Finding finding = replica_.isolation.review();
+  const Isolation::Finding finding = replica_.isolation.review([this] {
+    const Ledger& ledger = replica_.ledger();
+    return ledger.in_session() && ledger.present(replica_.run()) &&
+           farewells_.have_all_others_gone();
+  });
   if (finding == kNothing || role_.is_stopped()) return;
   if (finding == kSlept || (finding == kBegan && replica_.attendance.has_attended()))
     replica_.context.driver.notify(MicrophoneMuted{});
@@ -16,7 +20,7 @@ void MeetingEnd::review_isolation() {
   const keeper::Client* client = replica_.keeper.client();
   const bool was_away = finding == kSlept || (client && !client->in_touch());
   if (has_led || (had_company && was_away)) replica_.keeper.close();
-  on_left_over();
+  if (finding != kAlone) on_left_over();
 }
 
 // The ledger does not list a run that came back in an outage.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/log/farewells.h"
 #include "core/log/outbox.h"
 #include "core/membership/admission/joiner.h"
 
@@ -10,8 +11,9 @@ namespace lanternhall::control {
 // waiting lines, and has it knock again as a run that is *left over*.
 class MeetingEnd {
  public:
-  MeetingEnd(Replica& replica, Role& role, Outbox& outbox, Joiner& joiner)
-      : replica_(replica), role_(role), outbox_(outbox), joiner_(joiner) {}
+  MeetingEnd(Replica& replica, Role& role, Outbox& outbox, Joiner& joiner,
+             const Farewells& farewells)
+      : replica_(replica), role_(role), outbox_(outbox), joiner_(joiner), farewells_(farewells) {}
 
   // Must be called first in each turn. See Isolation::review().
   void review_isolation();
@@ -29,6 +31,7 @@ class MeetingEnd {
   Role& role_;
   Outbox& outbox_;
   Joiner& joiner_;
+  const Farewells& farewells_;
   Time switched_off_at_ = kLongAgo;  // when the end of its meeting switched this peer's devices off
 };
 

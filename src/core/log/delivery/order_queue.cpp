@@ -170,7 +170,17 @@ void OrderQueue::follow_snapshot() {
   sign_more();
 }
 
+// A service's mute or limit may itself have made the host end a meeting whose people had gone. See
+// RollCall.
+bool OrderQueue::is_for_next_meeting(const Entry& order) const {
+  const Ledger& ledger = replica_.ledger();
+  return replica_.is_service() && traits_of(order.kind).lasts == Lasts::kAsLimitsDo &&
+         order.seen < ledger.meeting_ended() && ledger.sitting() != Sitting::kEnded &&
+         !replica_.isolation.was_away() && !replica_.attendance.is_leaving();
+}
+
 void OrderQueue::give_up_those_not_awaited(bool has_skipped) {
+  std::list<Unsigned> again;
   const Ledger& ledger = replica_.ledger();
   signed_.remove_if([&](const Signed& order) {
     const Entry entry = decode_trusted(order.body);
@@ -179,6 +189,9 @@ void OrderQueue::give_up_those_not_awaited(bool has_skipped) {
       end_enquiry(Verdict::kNoSuchMember);
     } else if (has_skipped && (order.first_offered_in || order.is_spread)) {
       refuse(order, "its answer is among events that are no longer kept", true);
+    } else if (order.request && is_for_next_meeting(entry)) {
+      again.push_back({*order.request, order.serial, Sighting(*order.request, replica_)});
+      again.back().sighting.meant = entry.targets;
     } else if (ledger.is_too_late_for(entry)) {
       const Device* own = ledger.device(replica_.id());
       const bool was_demoted = own && own->demoted_ms != 0 && !own->member.moderator;
@@ -190,6 +203,8 @@ void OrderQueue::give_up_those_not_awaited(bool has_skipped) {
     }
     return true;
   });
+  // The first unsigned order must stay first while an enquiry is out for it.
+  unsigned_.splice(std::next(unsigned_.begin(), enquiry_covers_ ? 1 : 0), again);
   use_up_superseded();
 }
 

@@ -81,6 +81,7 @@ class OrderQueue {
   bool sign(Unsigned& given);
   Signed& enqueue(std::optional<Request> request, uint64_t serial, Entry order);
   void take_verdict(const Signed& order, const Entry& entry, const Outcome& outcome);
+  bool is_for_next_meeting(const Entry& order) const;
   void use_up_superseded();
   void make_way_for_mutes();
   uint64_t oldest(const auto& is_of_kind) const;

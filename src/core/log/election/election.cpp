@@ -16,6 +16,10 @@ constexpr int kMostRoundsCounted = 4;
 // the silence limit before it stands.
 constexpr double kLimitsBeforeStanding = 1.75;
 
+bool vouches_for_meeting(const Replica& replica) {
+  return !replica.is_service() && replica.isolation.has_kept_company(Isolation::Witness::kPerson);
+}
+
 }  // namespace
 
 bool Election::takes_part() const { return electors(replica_.store).contains(replica_.id()); }
@@ -80,8 +84,8 @@ void Election::on_ballot(const Contact& from, const Ballot& ballot) {
     vote_for(ballot.term, from.id);
   } else if (!writing_vote_) {
     const bool granted = eligible && store.voted_for() == from.id && store.vote_is_durable();
-    replica_.post.send(
-        from.id, Vote{store.term(), store.end(), granted, replica_.isolation.has_kept_company()});
+    replica_.post.send(from.id,
+                       Vote{store.term(), store.end(), granted, vouches_for_meeting(replica_)});
   }
 }
 
@@ -106,8 +110,8 @@ void Election::see_to_vote() {
   writing_vote_ = false;
   replica_.leader.suspect_after(kPatience / 2 + replica_.slowest_round_trip());
   if (store.voted_for() != kNobody && store.voted_for() != replica_.id()) {
-    replica_.post.send_urgently(store.voted_for(), Vote{store.term(), store.end(), true,
-                                                        replica_.isolation.has_kept_company()});
+    replica_.post.send_urgently(
+        store.voted_for(), Vote{store.term(), store.end(), true, vouches_for_meeting(replica_)});
   }
 }
 

@@ -19,6 +19,12 @@ bool is_alone(const Ledger& ledger, MemberId self) {
   });
 }
 
+bool awaits_people(const Ledger& ledger) {
+  return std::ranges::any_of(ledger.roster().members(), [&](const Member& one) {
+    return !one.is_service && !ledger.has_said_goodbye(one.id);
+  });
+}
+
 }  // namespace
 
 void MeetingBoundary::review() {
@@ -34,13 +40,15 @@ void MeetingBoundary::review() {
   const bool has_answer =
       status == keeper::AccessStatus::kNoRecord || status >= keeper::AccessStatus::kInDoubt;
   const bool hears_host = replica_.host.age() < kHostIsGoneAfter;
-  if (hears_host || (has_answer && client->view().end != keepers_end_))
-    has_answer_ = is_vacant_ = is_dormant_ = false;
+  if (hears_host || (has_answer && client->view().end != keepers_end_)) {
+    has_answer_ = is_dormant_ = false;
+    host_silence_ = {};
+  }
   if (hears_host || !has_answer) return;
   const keeper::View& view = client->view();
   keepers_end_ = view.end;
   has_answer_ = true;
-  is_vacant_ |= view.host_silence >= keeper::kMeetingEndsAfter;
+  host_silence_ = std::max(host_silence_, view.host_silence);
   // A server that has lost a part of the log may also have lost its record of later hosts.
   is_dormant_ = status == keeper::AccessStatus::kAdmitted && (is_dormant_ || view.is_dormant);
 }
@@ -53,14 +61,25 @@ void MeetingBoundary::on_woken() {
 
 // A host may have logged this run's join, and been replaced before it could say so.
 bool MeetingBoundary::has_stayed(const Ledger& ledger) const {
-  return replica_.isolation.has_kept_company() ||
-         (ledger.present(replica_.run()) && replica_.isolation.found_at() == kLongAgo);
+  const Isolation& isolation = replica_.isolation;
+  if (replica_.attendance.has_joined()) return isolation.has_kept_company();
+  return isolation.has_kept_company(Isolation::Witness::kRestartedPerson) ||
+         (ledger.present(replica_.run()) && isolation.found_at() == kLongAgo);
+}
+
+// Those who chatted may have gone while this peer was cut off, or while it was restarting. After 30
+// s with no host, the chat is withheld whatever the reason.
+bool MeetingBoundary::vouches_for_backlog(const Ledger& ledger) const {
+  const Isolation& isolation = replica_.isolation;
+  return !isolation.waits_alone() && !isolation.has_missed_others() &&
+         (ledger.present(replica_.run()) ||
+          isolation.has_kept_company(Isolation::Witness::kPerson));
 }
 
 // A member that restarts within 30 s has never left the roster, and that is how a page reloads. Its
 // meeting goes on if the keeper has timed the break, and its folder shows no goodbye.
 bool MeetingBoundary::has_restarted_in_time(const Ledger& ledger) const {
-  return has_answer_ && !is_vacant_ && replica_.store.was_in_meeting() &&
+  return has_answer_ && !is_vacant() && replica_.store.was_in_meeting() &&
          ledger.roster().find(replica_.id()) && replica_.isolation.found_at() == kLongAgo;
 }
 
@@ -86,23 +105,35 @@ Boundary MeetingBoundary::decide(bool backer_has_stayed, bool holds_orders) {
   if (!ledger.in_session()) return Boundary::kMeeting;
   // If this run is left over from an earlier meeting, the company that it has kept says nothing
   // about the current one.
-  if (goes_on) return ledger.is_left_over(replica_.run()) ? Boundary::kBacklog : Boundary::kNone;
-  // It has heard nobody for long, but has been awake, and its meeting is still the log's last.
+  if (!goes_on) return decide_unsure(ledger, holds_orders);
+  const bool is_vouched_for = backer_has_stayed || vouches_for_backlog(ledger);
+  return is_vouched_for && !ledger.is_left_over(replica_.run()) ? Boundary::kNone
+                                                                : Boundary::kBacklog;
+}
+
+// The log's last meeting is in session, and this peer has not been with it throughout.
+Boundary MeetingBoundary::decide_unsure(const Ledger& ledger, bool holds_orders) const {
+  // It has heard nobody for long, but has been awake, and that meeting is still its own.
   if (holds_orders && replica_.isolation.woke_at() == kLongAgo && ledger.present(replica_.run()))
+    return Boundary::kBacklog;
+  const keeper::Client* client = replica_.keeper.client();
+  const Duration silence = std::max(host_silence_, client ? client->vacancy() : Duration{});
+  // Everyone on the roster may have left since, in entries that the keeper has lost.
+  if (client && client->view().status == keeper::AccessStatus::kForgotten)
+    return Boundary::kMeeting;
+  if (replica_.is_service() && silence < kLongestOutage && awaits_people(ledger))
     return Boundary::kBacklog;
   // Voters elect without the keeper, and none of them has had a host for 30 s.
   const bool voters_were_away = !replica_.store.is_kept() && replica_.attendance.has_joined();
-  if (is_vacant_ || voters_were_away || (client && client->vacancy() >= keeper::kMeetingEndsAfter))
-    return Boundary::kMeeting;
-  // Everyone on the roster may have left since, in entries that the keeper has lost.
-  const bool is_lost = client && client->view().status == keeper::AccessStatus::kForgotten;
-  // Anyone who stayed may have ended the meeting during the restart, by an order that was never
-  // stored.
-  const bool was_alone = is_alone(ledger, replica_.id());
-  if (has_restarted_in_time(ledger) && was_alone && !is_lost) return Boundary::kNone;
+  if (silence >= keeper::kMeetingEndsAfter || voters_were_away) return Boundary::kMeeting;
+  // Anyone else on the roster may have ended the meeting during the restart, by an order that was
+  // never stored, or may have closed its tab at the same moment.
+  if (has_restarted_in_time(ledger))
+    return ledger.roster().members().size() == 1 ? Boundary::kNone : Boundary::kBacklog;
   const bool all_have_gone =
-      was_alone && (!ledger.roster().find(replica_.id()) || ledger.has_said_goodbye(replica_.id()));
-  return is_lost || all_have_gone ? Boundary::kMeeting : Boundary::kBacklog;
+      is_alone(ledger, replica_.id()) &&
+      (!ledger.roster().find(replica_.id()) || ledger.has_said_goodbye(replica_.id()));
+  return all_have_gone ? Boundary::kMeeting : Boundary::kBacklog;
 }
 
 // Servers cannot tell that their own network was down until just now. So a run that was not in the

@@ -17,7 +17,8 @@ enum class Boundary : uint8_t {
 // backlog. If the keeper has not heard a host in the last 30 s it also begins a new meeting, which
 // is a label for the minutes and lifts no order. Orders end here only if a quorum of servers has
 // run for six hours with no host, or with none but services, or if the winner left last and heard
-// all others say goodbye. No date is ever read. See journal/meeting-boundary.md.
+// all others say goodbye. A service leaves it to its RollCall to end a meeting that may still be
+// going on. No date is ever read. See journal/meeting-boundary.md.
 class MeetingBoundary {
  public:
   explicit MeetingBoundary(Replica& replica) : replica_(replica) {}
@@ -48,6 +49,9 @@ class MeetingBoundary {
 
  private:
   bool has_stayed(const Ledger& ledger) const;
+  bool is_vacant() const { return host_silence_ >= keeper::kMeetingEndsAfter; }
+  bool vouches_for_backlog(const Ledger& ledger) const;
+  Boundary decide_unsure(const Ledger& ledger, bool holds_orders) const;
   bool have_all_left(const Ledger& ledger) const;
   bool has_restarted_in_time(const Ledger& ledger) const;
 
@@ -57,7 +61,7 @@ class MeetingBoundary {
   // host.
   keeper::LogEnd keepers_end_;
   bool has_answer_ = false;
-  bool is_vacant_ = false;
+  Duration host_silence_{};
   bool is_dormant_ = false;
   Time unanswered_since_ = kNever;  // since when the keeper has not answered
   Time first_answered_at_ = kNever;

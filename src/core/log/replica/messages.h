@@ -113,16 +113,18 @@ struct AppendReply {
   bool is_tab = false;
   Release release;
   bool ballot_waits = false;  // see LastCall
+  bool was_away = false;      // see RollCall
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.stamp, self.matched, self.stored, self.commit, self.rejected,
           self.try_after, self.notice, self.fitness, self.voice, self.rest);
     // These are frequent, so an empty list takes no byte.
-    bool is_extended = self.release != Release{} || self.ballot_waits;
+    bool is_extended = self.release != Release{} || self.ballot_waits || self.was_away;
     codec.flags(self.is_tab, is_extended);
     if (self.fitness != Fitness::kFit) codec(self.owes_transfer);
     if (is_extended)
-      codec.extensions(extension<80>(self.release), extension<110>(self.ballot_waits));
+      codec.extensions(extension<80>(self.release), extension<110>(self.ballot_waits),
+                       extension<111>(self.was_away));
   }
 };
 

@@ -34,6 +34,7 @@ class Replica {
   Duration date_for_grants() const { return keeper.servers_date().value_or(wall_clock()); }
   MemberId id() const { return transport.self().id; }
   RunId run() const { return {id(), transport.self().boot}; }
+  bool is_service() const { return context.config.is_service || context.config.relay_only; }
 
   bool caught_up() const { return attendance.has_caught_up(); }
   // Nothing while this peer has no log.

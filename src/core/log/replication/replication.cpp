@@ -26,9 +26,6 @@ constexpr Duration kUnheardAfter = 5s;
 constexpr Duration kUnheardUnderKeeperAfter = 2s;
 constexpr Duration kEntriesUnwantedAfter = 1s;
 constexpr Duration kStoredWithin = 250ms;  // at the keeper, as a rule
-// The time that a new host gives any member to answer, however long that member had been silent
-// under the last host.
-constexpr Duration kLastCall = 2s;
 
 MemberId id_of(const Progress& member) { return member.run.member; }
 
@@ -322,6 +319,7 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
   member->owes_transfer = reply.owes_transfer;
   member->is_tab = reply.is_tab;
   member->ballot_waits = reply.ballot_waits;
+  member->was_away = reply.was_away;
   member->release = reply.release;
   member->voice = reply.voice;
   member->notice = std::max(member->notice, reply.notice);

@@ -10,6 +10,9 @@ namespace lanternhall::control {
 
 // A member that has been missed for this long is taken to have left.
 inline constexpr Duration kExpireAfter = 30s;
+// The time that a new host gives any member to answer, however long that member had been silent
+// under the last host.
+inline constexpr Duration kLastCall = 2s;
 
 // What the leader knows of one run of another member.
 struct Progress {
@@ -44,6 +47,7 @@ struct Progress {
   bool lacks_keeper = false;
   bool is_tab = false;
   bool ballot_waits = false;
+  bool was_away = false;
   Release release;             // taken to be the earliest release until it has replied
   std::optional<Voice> voice;  // set once it has replied
   // Its leave or kick is waiting for its seat to be taken away.

@@ -136,6 +136,7 @@ bool Admission::clear_the_way(const Entry& request) {
   if (!replica_.ledger().in_session()) {
     return replica_.attendance.is_leaving() && replica_.whole_ledger().sitting() == Sitting::kEnded;
   }
+  if (!join_policy_.roll_call().lets_store(request)) return false;
   if (request.kind != EntryKind::kKick && request.kind != EntryKind::kReplaceInvite) return true;
   // A kick or a new link waits until the roster is settled, since a kicked member must get no new
   // secret and keep no seat.

@@ -45,9 +45,10 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
   Entry join = join_for(replica_.ledger(), from, knock);
   if (must_wait(join)) return std::nullopt;
   Verdict verdict = doorkeeper_.judge(replica_.ledger(), join, knock);
+  if (!roll_call_.lets_answer(join, verdict)) return std::nullopt;
+  if (verdict == Verdict::kAccepted && leaves_first(join)) return std::nullopt;
   // A join is judged again where it is applied, so it need not wait for the ledger to catch up.
   if (verdict == Verdict::kAccepted) {
-    if (!device && !has_settled_backlog(run)) return std::nullopt;
     note_last_holder(join);
     // If this member goes silent, the rules can still be raised without it.
     if (rules_of(replication_.keeper().view().finalised) > replica_.whole_ledger().rules())
@@ -87,6 +88,19 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
   return refuse(run, verdict);
 }
 
+// A person who comes back as a service leaves first, which may end the meeting. So does a service
+// that comes back as a person, who may begin one.
+bool JoinPolicy::leaves_first(const Entry& join) {
+  const Device* device = replica_.ledger().device(join.author.member);
+  if (!device || device->presence != Presence::kPresent ||
+      device->member.is_service == join.is_service)
+    return false;
+  if (replication_.established() && has_room() &&
+      (join.author == replica_.run() || relieve_(join.author.member)))
+    append_expiry(*device);
+  return true;
+}
+
 // A run stops at its first refusal, so no host may later admit a knock of that run which is still
 // on its way. A verdict that could change is therefore committed first, and is sent in answer to
 // the next knock. Peers that lack the invite are refused without an entry, so they cannot make the
@@ -99,36 +113,6 @@ std::optional<TurnedAway> JoinPolicy::refuse(const RunId& run, Verdict why) {
   replication_.append(
       Entry{.kind = EntryKind::kRefusal, .author = run, .number = static_cast<uint64_t>(why)});
   return std::nullopt;
-}
-
-// A newcomer is given the meeting's chat only if a person is still in that meeting. So a service
-// that hosts calls on the people of the roster once the newcomer has knocked, and closes the
-// backlog if none answers.
-bool JoinPolicy::has_settled_backlog(const RunId& newcomer) {
-  const Ledger& ledger = replica_.ledger();
-  const Member* host = ledger.roster().find(replica_.id());
-  if (!host || !host->is_service || !ledger.roster().has_people() ||
-      ledger.meeting_began() == ledger.applied())
-    return true;
-  const Time lately = replica_.now() - 2 * kPatience;
-  std::erase_if(first_knocks_, [&](const auto& knock) { return knock.second < lately; });
-  const Time knocked_at = first_knocks_.try_emplace(newcomer, replica_.now()).first->second;
-  bool all_are_silent = true;
-  for (const Member& member : ledger.roster().members()) {
-    Progress* person = member.is_service ? nullptr : replication_.find(member.id);
-    if (!person) continue;
-    if (person->answered_through >= knocked_at) return true;
-    person->due = replica_.now();
-    all_are_silent &= person->silent_since < lately;
-  }
-  if (all_are_silent && has_room() && replication_.established() &&
-      !any_uncommitted(EntryKind::kCouncil)) {
-    replication_.append({.kind = EntryKind::kCouncil,
-                         .seating = replica_.store.seating(),
-                         .begins_meeting = true,
-                         .only_closes_backlog = true});
-  }
-  return false;
 }
 
 // An entry that is on its way may change the verdict.
@@ -289,7 +273,9 @@ void JoinPolicy::poll(Alarm& alarm) {
   if (ledger.keeps_orders_for_the_absent()) end_orders_if_long_vacant();
   if (!ledger.outdated_mutes().empty() && !any_uncommitted(EntryKind::kMuteEnded))
     end_mutes(ledger.outdated_mutes());
-  if (ledger.in_session() && (now >= next_sweep_ || !ledger.roster().has_moderator()))
+  roll_call_.poll(alarm);
+  if (ledger.in_session() && !roll_call_.misses_people() &&
+      (now >= next_sweep_ || !ledger.roster().has_moderator()))
     acting_moderator_.review();
   if (now >= next_sweep_) {
     next_sweep_ = now + kSweepInterval;
@@ -297,6 +283,8 @@ void JoinPolicy::poll(Alarm& alarm) {
     for (const Progress& member : replication_.members()) {
       const bool has_closed = ledger.has_said_goodbye(member.run.member);
       if (member.absence(now) <= (has_closed ? kReloadWithin : kExpireAfter)) continue;
+      const Member* listed = ledger.roster().find(member.run.member);
+      if (roll_call_.misses_people() && !has_closed && listed && !listed->is_service) continue;
       if (now - replication_.confirmed_at() >= kPatience) {
         replication_.ask_for_confirmation();
         next_sweep_ = now + kSweepInterval / 4;

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <functional>
-#include <map>
 
 #include "core/log/replica/doorkeeper.h"
 #include "core/membership/admission/acting_moderator.h"
+#include "core/membership/admission/roll_call.h"
 #include "core/membership/admission/waiting_list.h"
 #include "core/membership/names.h"
 
@@ -44,11 +44,12 @@ class JoinPolicy {
   // Also changes the invite's code, if the order closes an open door.
   void append_door(const Entry& order);
   void on_visit(const RunId& run, const Visit& visit);
+  RollCall& roll_call() { return roll_call_; }
   void poll(Alarm& alarm);
 
  private:
   std::optional<TurnedAway> refuse(const RunId& run, Verdict why);
-  bool has_settled_backlog(const RunId& newcomer);
+  bool leaves_first(const Entry& join);
   bool must_wait(const Entry& join) const;
   bool takes_place_of_live_run(const Entry& join) const;
   void note_last_holder(Entry& join) const;
@@ -66,7 +67,7 @@ class JoinPolicy {
   WaitingList waiting_list_{replica_, replication_};
   Doorkeeper doorkeeper_{replica_};
   Likenesses look_alike_;
-  std::map<RunId, Time> first_knocks_;  // of the newcomers who wait for has_settled_backlog()
+  RollCall roll_call_{replica_, replication_};
   Time next_sweep_ = kLongAgo;
 };
 

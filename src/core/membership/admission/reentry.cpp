@@ -1,5 +1,7 @@
 #include "core/membership/admission/reentry.h"
 
+#include <utility>
+
 namespace lanternhall::control {
 namespace {
 
@@ -85,6 +87,9 @@ void Reentry::on_testimony(MemberId from, const Testimony& word) {
   witnessed_ = std::max(witnessed_.value_or(word.commit), word.commit);
   if (replica_.store.holds(word.commit))
     replica_.commit_through(std::max(word.commit.position, replica_.settled()));
+  if (const Contact* contact = replica_.transport.find(from);
+      contact && new_witnesses_.size() < kMaxMembers)
+    new_witnesses_.insert({from, contact->boot});
   was_last_run_hostless_ |= word.hostless.contains(replica_.id());
   // A mute of this member is waiting. Everyone must then be asked again, since any of them may be
   // the last to hold it.
@@ -158,6 +163,17 @@ std::optional<Reentry::Grant> Reentry::judge_later_entries(keeper::Client& clien
   return has_had_other_run ? Grant::kNothing : is_silenced ? Grant::kListening : Grant::kSpeaking;
 }
 
+// A service may have stayed after everyone left, and may have vouched for a person who came back.
+void Reentry::note_best_witness() {
+  using enum Isolation::Witness;
+  const Ledger& ledger = replica_.ledger();
+  for (const RunId& run : std::exchange(new_witnesses_, {})) {
+    const Member* member = ledger.roster().find(run.member);
+    if (member && !member->is_service)
+      replica_.isolation.on_witness(ledger.present(run) ? kPerson : kRestartedPerson);
+  }
+}
+
 void Reentry::poll(Alarm& alarm) {
   const LogStore& store = replica_.store;
   const Ledger& ledger = replica_.ledger();
@@ -171,6 +187,7 @@ void Reentry::poll(Alarm& alarm) {
       !store.holds(*witnessed_)) {
     return;
   }
+  note_best_witness();
   const bool is_led = replica_.leader.is_heard();
   const std::tuple known(ledger.applied(), store.end(), client.view().end, is_led);
   if (known == judged_ && grant_ == Grant::kSpeaking && !has_every_witness_)

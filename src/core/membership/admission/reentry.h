@@ -43,12 +43,15 @@ class Reentry {
   // Returns nothing while those entries are still being read.
   std::optional<Grant> judge_later_entries(keeper::Client& client);
   void ask_missing_witnesses(Alarm& alarm);
+  void note_best_witness();
 
   Replica& replica_;
   const Joiner& joiner_;
   std::optional<LogEnd> witnessed_;  // the furthest that any witness has committed
   // Those who have vouched in this outage, directly or through others.
   std::set<MemberId> witnesses_;
+  // Those who have vouched directly, until the ledger is current enough to say who they are.
+  std::set<RunId> new_witnesses_;
   // A witness has said that this member's run on the roster vouched in this outage.
   bool was_last_run_hostless_ = false;
   std::map<MemberId, std::pair<BootId, Time>> first_knocks_;
