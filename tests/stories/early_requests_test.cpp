@@ -109,5 +109,30 @@ TEST_F(EarlyRequests, AnEndDoesNotEndALaterMeeting) {
   EXPECT_EQ(count_of("ed", EventKind::kEnd), 0U);
 }
 
+// Whether the `end` was stored, and when each run learns of it, depends on the seed.
+TEST(ALineThatIsGivenUpWithItsMeeting, HoldsUpNoLaterLineOfARunThatHadNotJoined) {
+  const Names restarted{"ada", "bo", "cy", "di"};
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    Story call(seated_members({.seed = seed, .video_kbps = 0, .servers = 1}));
+    call.join_all({"ada", "bo", "cy", "di", "ed"});
+    ASSERT_TRUE(call.run_until([&] { return call.voters().size() == 5; }, 20s));
+    call.run_for(1s);
+    for (const char* name : {"bo", "cy", "di"}) call.pause(name);
+    call.order("ada", kEnd, "");
+    call.run_for(200ms);
+    for (const std::string& name : restarted) call.kill(name);
+    call.run_for(4s);
+    for (const std::string& name : restarted) {
+      call.restart(name);
+      call.run_for(seed * 20ms);
+      call.chat(name, "is anyone there?");
+    }
+    call.run_for(30s);
+    for (const std::string& name : restarted) {
+      if (call.is_active(name)) say(call, name, "hello again");
+    }
+  }
+}
+
 }  // namespace
 }  // namespace lanternhall::story

@@ -106,6 +106,57 @@ TEST_F(LateOrders, UndoNoNewerLimitTitleOrKickOfAnotherModerator) {
   EXPECT_EQ(meeting("cy").door, DoorState::kLobby);
 }
 
+TEST_F(LateOrders, AdmitNoVisitorWhomAnotherModeratorHasSinceTurnedAway) {
+  meet({"ada", "bo", "cy"});
+  ask("ada", kPromote, "bo");
+  ask("ada", kDoor, "lobby");
+  call.arrive("di");
+  ASSERT_TRUE(call.run_until([&] { return meeting("bo").waiting.size() == 1; }));
+  call.partition({"bo"}, 8s);
+  const Ticket late = call.order("bo", kAdmit, "di");
+  call.run_for(2s);
+  ask("ada", kTurnAway, "di");
+  ASSERT_TRUE(call.run_until([&] { return !call.is_up("di"); }));
+  call.restart("di");
+  EXPECT_EQ(call.await(late, 20s), Answer::kRefused);
+  EXPECT_EQ(call.state("di"), PeerState::kWaiting);
+}
+
+class AnUnbanBehindAKick : public LateOrders, public testing::WithParamInterface<bool> {};
+
+TEST_P(AnUnbanBehindAKick, FreesThatMemberAndNoEarlierNamesake) {
+  meet({"ada", "bo", "di"});
+  ask("ada", kKick, "di");
+  ask("ada", kDoor, "open");
+  call.join("d\u0456");
+  if (GetParam()) lose_server();
+  const std::vector orders{call.order("ada", kKick, "d\u0456"), call.order("ada", kUnban, "di")};
+  call.set_rendezvous_up(true);
+  expect_acked(orders);
+  EXPECT_THAT(call.stats("ada").banned, ElementsAre("di"));
+}
+
+INSTANTIATE_TEST_SUITE_P(WhetherInAnOutage, AnUnbanBehindAKick, testing::Bool());
+
+TEST(AKickThatWaitsBehindALeave, IsNotPassedByANewcomer) {
+  for (const Duration delay : {0ms, 1000ms}) {
+    Story call({.video_kbps = 0, .council = CouncilPolicy::kServers, .first_invite = true});
+    call.join_all({"ada", "bo", "cy", "di"});
+    call.run_for(3s);
+    for (const size_t server : {1, 2}) call.set_server_up(server, false);
+    call.leave("cy");
+    call.run_for(600ms);
+    const Ticket kick = call.order("ada", kKick, "di");
+    call.run_for(delay);
+    call.arrive("ed");
+    call.run_for(5s);
+    for (const size_t server : {1, 2}) call.set_server_up(server, true);
+    ASSERT_EQ(call.await(kick, 20s), Answer::kAcked);
+    call.run_for(8s);
+    EXPECT_EQ(call.state("ed"), PeerState::kWaiting);
+  }
+}
+
 TEST_F(LateOrders, ATitleThatAnswersAWaitingOneStands) {
   meet({"ada", "bo", "cy"});
   ask("ada", kPromote, "bo");

@@ -210,6 +210,7 @@ void ControlLog::poll_roles() {
   if (!role_.leader()) {
     joiner_.poll(alarm_);
     reentry_.poll(alarm_);
+    meeting_end_.follow_ledger();
     follower_.poll(alarm_);
     distances_.poll(alarm_);
   }

@@ -34,6 +34,7 @@ bool Knocks::handle(const Contact& from, const Testimony& word) {
 // its first knock at the host succeeds.
 void Knocks::answer_knock(const Contact& from, const Knock& knock) {
   const RunId run{from.id, from.boot};
+  if (role_.leader() && outbox_.holds_up_join_of(from.id)) return;
   std::optional<TurnedAway> answer = role_.leader() ? role_.leader()->on_knock(from, knock)
                                                     : newest_run_for(replica_.ledger(), run);
   if (!answer || (!role_.leader() && answer->incarnation <= knock.replaces)) return;

@@ -1,5 +1,7 @@
 #include "core/log/meeting_end.h"
 
+#include <utility>
+
 namespace lanternhall::control {
 
 void MeetingEnd::review_isolation() {
@@ -48,11 +50,13 @@ void MeetingEnd::on_left_over() {
   if (role_.is_stopped() || replica_.attendance.is_leaving() || !is_left_over()) return;
   Rejoin rejoin = joiner_.rejoin().value_or(Rejoin{
       .stayed = true, .lines = replica_.caught_up() ? ledger.device(replica_.id())->lines : 0});
-  rejoin.ended = ledger.meeting_ended();
+  // Once only, since the join that names this end may be stored already, and later requests with
+  // it.
+  if (std::exchange(rejoin.ended, ledger.meeting_ended()) != ledger.meeting_ended())
+    outbox_.requests().give_up_for_next_meeting(rejoin);
   const bool has_company = replica_.isolation.has_kept_company();
   rejoin.stayed &= ledger.roster().find(replica_.id()) && ledger.owes_goodbye(replica_.id()) &&
                    (has_company || replica_.isolation.woke_at() == kLongAgo);
-  outbox_.requests().give_up_for_next_meeting(rejoin);
   if (!rejoin.stayed || !has_company) {
     replica_.context.driver.notify(MicrophoneMuted{});
     switched_off_at_ = replica_.now();

@@ -17,7 +17,7 @@ class MeetingEnd {
 
   // Must be called first in each turn. See Isolation::review().
   void review_isolation();
-  // Must be called whenever the ledger has advanced.
+  // Must be called whenever the ledger has advanced, or members have vouched for this run.
   void follow_ledger();
   bool comes_after_own_meeting(MemberId member) const;
   // This peer's devices have been switched off since it was last found to be isolated.

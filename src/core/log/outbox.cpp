@@ -68,6 +68,15 @@ bool Outbox::holds_up_goodbyes() const {
   return replica_.ledger().in_session() && std::ranges::any_of(unsaved_orders_.all(), is_prompt);
 }
 
+// A host that is itself being kicked may need the newcomer as its successor.
+bool Outbox::holds_up_join_of(MemberId member) const {
+  return holds_up_goodbyes() && !replica_.ledger().roster().find(member) &&
+         !waiting_orders_.kicks(replica_.id()) &&
+         std::ranges::any_of(unsaved_orders_.all(), [](const UnsavedOrders::Held& held) {
+           return traits_of(held.entry().kind).lasts == Lasts::kForTheCall;
+         });
+}
+
 // A member's requests wait while the host holds an unsaved order that must be stored first. That is
 // an order from an earlier run of the member, which would lapse at this run's first request, or a
 // kick of the member itself.

@@ -26,6 +26,7 @@ namespace lanternhall::control {
 //   person could read it.
 // - The closing of a vote waits for the ballots that have been cast.
 // - No goodbye is stored ahead of an order that the host holds, which would lapse with the meeting.
+//   Nor is a newcomer's join, which the order may be meant to prevent.
 //
 // Whatever waits for something that was asked later, as a line may for a kick, is passed by it. So
 // the waits form no cycle.
@@ -51,6 +52,7 @@ class Outbox {
   void store_carried_orders(Alarm& alarm);
   bool must_wait(const RunId& run, const Submit& submit);
   bool holds_up_goodbyes() const;
+  bool holds_up_join_of(MemberId member) const;
 
   Answers& answers() { return answers_; }
   RequestQueue& requests() { return requests_; }

@@ -15,6 +15,12 @@ MemberId target_of(const Entry& order) {
 
 }  // namespace
 
+bool RecentOrders::Record::is_rival_of(const Entry& order) const {
+  const bool is_about_another =
+      has_target(kind) && has_target(order.kind) && target != target_of(order);
+  return kind == traits_of(order.kind).yields_to && !is_about_another;
+}
+
 // When there is no room, those go first that a later record makes needless, so that a run of mutes
 // does not push out the last order about the door.
 void RecentOrders::note(const Entry& order, bool took_effect, Position position) {
@@ -49,10 +55,8 @@ bool RecentOrders::any_unknown_to(const Entry& order, const auto& matches) const
 
 // An author of release 0.6.0 would wait for its answer for ever.
 bool RecentOrders::yields_to_another(const Entry& order) const {
-  const EntryKind rival = traits_of(order.kind).yields_to;
-  return rival != kNoSubject && order.last_known_order &&
-         any_unknown_to(order, [&](const Record& record) {
-           return record.author.member != order.author.member && record.kind == rival;
+  return order.last_known_order && any_unknown_to(order, [&](const Record& record) {
+           return record.author.member != order.author.member && record.is_rival_of(order);
          });
 }
 
@@ -63,7 +67,7 @@ bool RecentOrders::yields_to_its_author(const Entry& order) const {
                                   traits_of(record.kind).subject == traits.subject &&
                                   record.target == target_of(order);
     return record.author.member == order.author.member &&
-           (has_same_subject || record.kind == traits.yields_to);
+           (has_same_subject || record.is_rival_of(order));
   });
 }
 

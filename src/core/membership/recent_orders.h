@@ -34,6 +34,7 @@ class RecentOrders {
     uint64_t id = 0;
     Position position = 0;
 
+    bool is_rival_of(const Entry& order) const;
     static void fields(auto& self, auto& codec) {
       codec(self.kind, self.took_effect, self.target, self.author, self.id, self.position);
     }

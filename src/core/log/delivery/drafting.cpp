@@ -182,13 +182,7 @@ std::optional<Verdict> aim(Entry& order, const Request& request, Targets& meant,
   }
   const bool unbans = order.kind == EntryKind::kUnban;
   const Verdict nobody = unbans ? Verdict::kNotBanned : Verdict::kNoSuchMember;
-  Targets targets = targets_of(request, ledger);
-  // An unban may name someone who is still on the roster, because the kick that it lifts is not
-  // saved yet.
-  if (const Member* member = ledger.roster().find_by_sight(request.target);
-      unbans && member && targets.empty() && knowledge == Knowledge::kOfNeighbour) {
-    targets.push_back(member->id);
-  }
+  const Targets targets = targets_of(request, ledger);
   if (!meant.empty() && (targets.empty() || targets[0] != meant[0]))
     return targets.empty() ? nobody : Verdict::kNamePassedOn;
   if (targets.empty()) {

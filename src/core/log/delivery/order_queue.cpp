@@ -17,7 +17,11 @@ bool waits_for_lines(EntryKind kind) { return lane_of(kind) == OrderLane::kAfter
 }  // namespace
 
 void OrderQueue::submit(const Request& request, uint64_t serial) {
+  const bool follows_others = size() > 0 || !unsaved_.all().empty();
   unsigned_.push_back({request, serial, Sighting(request, replica_)});
+  // Who is banned depends on the orders ahead of it, so it is aimed once those are signed.
+  if (request.kind == RequestKind::kUnban && request.meant == kNobody && follows_others)
+    unsigned_.back().sighting.meant = {};
   sign_more();
 }
 
@@ -33,6 +37,16 @@ void OrderQueue::sign_more() {
 bool OrderQueue::closing_awaits_opening() const {
   return !unsigned_.empty() && unsigned_.front().request.kind == RequestKind::kCloseVote &&
          std::ranges::count(signed_, EntryKind::kOpenVote, &Signed::kind) > 0;
+}
+
+Ledger OrderQueue::foresee_waiting_orders() const {
+  Ledger later = replica_.ledger();
+  const auto foresee = [&](const Entry& order) {
+    if (order.kind != EntryKind::kEnd) later.foresee(order);
+  };
+  for (const UnsavedOrders::Held& held : unsaved_.all()) foresee(held.entry());
+  for (const Signed& order : signed_) foresee(decode_trusted(order.body));
+  return later;
 }
 
 bool OrderQueue::sign(Unsigned& given) {
@@ -51,14 +65,12 @@ bool OrderQueue::sign(Unsigned& given) {
     order.secret = config.suite->derive(config.entropy, "invite " + std::to_string(last_number_));
     if (!ledger.secret()) order.first_secret = config.call_secret;
   }
-  // A neighbour has told this peer of the kick that it lifts, so no enquiry is needed.
-  if (const Member* member = ledger.roster().find_by_sight(request.target);
-      order.kind == EntryKind::kUnban && member && unsaved_.holds_kick_of(member->id))
-    given.knowledge = Knowledge::kOfNeighbour;
+  const std::optional<Ledger> later =
+      order.kind == EntryKind::kUnban ? std::optional(foresee_waiting_orders()) : std::nullopt;
   const std::optional<Verdict> verdict =
       ledger.is_too_late_for(order)
           ? Verdict::kMeetingOver
-          : aim(order, request, given.sighting.meant, given.knowledge, ledger);
+          : aim(order, request, given.sighting.meant, given.knowledge, later ? *later : ledger);
   if (!verdict) {
     enquiry_covers_ = unsigned_.back().serial;
     enqueue(std::nullopt, given.serial, order).is_enquiry = true;

@@ -77,6 +77,7 @@ class OrderQueue {
 
   void sign_more();
   bool closing_awaits_opening() const;
+  Ledger foresee_waiting_orders() const;
   // Returns false if an enquiry had to be signed instead.
   bool sign(Unsigned& given);
   Signed& enqueue(std::optional<Request> request, uint64_t serial, Entry order);

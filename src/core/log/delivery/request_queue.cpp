@@ -144,7 +144,9 @@ void RequestQueue::refuse_after(uint64_t last_request, const Reason& why) {
 
 void RequestQueue::give_up_for_next_meeting(Rejoin& rejoin) {
   const Reason why = explain(Verdict::kMeetingOver);
-  rejoin.last_request = last_number_;
+  // A number that no host has seen is free again. A join that is already on its way knows nothing
+  // of this, and the ledger would otherwise wait for that number for ever.
+  rejoin.last_request = last_number_ = last_offered_;
   for (const Numbered& request : std::exchange(numbered_, {})) {
     if (!request.id) {  // the leave
       enqueue(request, decode_trusted(request.body));
@@ -267,8 +269,9 @@ ByteView RequestQueue::poll(std::span<uint8_t> buffer, Alarm& alarm) {
   // The snapshot that an empty log starts from could cover a request, and hide its answer.
   if (replica_.store.last() == 0 && numbered_.front().id) return {};
   // Until this run has applied its own join, an earlier run's request may still turn out to have
-  // taken effect.
-  if (answers_.has_retries() && !replica_.caught_up()) return {};
+  // taken effect, and the meeting into which it came back in an outage to have ended.
+  if ((answers_.has_retries() || replica_.attendance.has_reentered()) && !replica_.caught_up())
+    return {};
 
   const Time now = replica_.now();
   Writer out(buffer);

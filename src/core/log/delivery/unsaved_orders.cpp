@@ -48,13 +48,6 @@ bool UnsavedOrders::holds_any_that_lasts() const {
   });
 }
 
-bool UnsavedOrders::holds_kick_of(MemberId member) const {
-  return std::ranges::any_of(held_, [member](const Held& held) {
-    const Entry order = held.entry();
-    return order.kind == EntryKind::kKick && !order.targets.empty() && order.targets[0] == member;
-  });
-}
-
 uint64_t UnsavedOrders::last_on_subject_of(const Entry& order) const {
   const auto is_rival = [&](const Held& held) {
     const Entry waiting = held.entry();

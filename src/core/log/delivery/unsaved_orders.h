@@ -42,7 +42,6 @@ class UnsavedOrders {
   bool holds_one_ahead_of(const Entry& order) const;
   // One of them would have an effect beyond this meeting.
   bool holds_any_that_lasts() const;
-  bool holds_kick_of(MemberId member) const;
   // The id of the last order of another moderator that will decide the same subject, or 0.
   uint64_t last_on_subject_of(const Entry& order) const;
   // The id of the last order of any other run in the same lane, or 0.

@@ -30,6 +30,15 @@ constexpr double kCreditForOrders = 32 * kEntriesBudget;
 
 }  // namespace
 
+// No newcomer passes an order that may be meant to keep it out. An author repeats its order more
+// often than this.
+std::optional<TurnedAway> Admission::on_knock(const Contact& from, const Knock& knock) {
+  const bool order_waits = replica_.now() - kPatience < order_deferred_at_;
+  if (order_waits && from.id != replica_.id() && !replica_.ledger().roster().find(from.id))
+    return std::nullopt;
+  return join_policy_.on_knock(from, knock);
+}
+
 uint64_t Admission::next_request(const Device& author) const {
   const RunId run{author.member.id, author.boot};
   uint64_t next = author.last_request + 1;
@@ -140,7 +149,10 @@ bool Admission::clear_the_way(const Entry& request) {
   if (request.kind != EntryKind::kKick && request.kind != EntryKind::kReplaceInvite) return true;
   // A kick or a new link waits until the roster is settled, since a kicked member must get no new
   // secret and keep no seat.
-  if (replica_.any_uncommitted(bears_on_orders)) return false;
+  if (replica_.any_uncommitted(bears_on_orders)) {
+    order_deferred_at_ = replica_.now();
+    return false;
+  }
   if (request.kind != EntryKind::kKick || replica_.ledger().judge(request) != Verdict::kAccepted) {
     return true;
   }

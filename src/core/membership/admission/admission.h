@@ -26,9 +26,7 @@ class Admission {
         may_kick_(may_kick),
         join_policy_(replica, replication, [this](MemberId member) { return relieve(member); }) {}
 
-  std::optional<TurnedAway> on_knock(const Contact& from, const Knock& knock) {
-    return join_policy_.on_knock(from, knock);
-  }
+  std::optional<TurnedAway> on_knock(const Contact& from, const Knock& knock);
   void on_visit(const RunId& run, const Visit& visit) { join_policy_.on_visit(run, visit); }
   void on_goodbye(const RunId& run) { join_policy_.on_goodbye(run); }
   void begin_meeting() { join_policy_.begin_meeting(); }
@@ -68,6 +66,7 @@ class Admission {
   std::map<MemberId, Time> turns_;
   Time busy_until_ = kLongAgo;
   Time slow_until_ = kLongAgo;
+  Time order_deferred_at_ = kLongAgo;  // when a kick or a new invite last had to wait
 };
 
 }  // namespace lanternhall::control
