@@ -4,6 +4,7 @@
 import { media } from "../media/media.js";
 import { capture } from "./capture.js";
 import { isLoss, messageOf } from "./errors.js";
+import { followOwnTrack } from "./own_track.js";
 
 /** @import { Device, Preview, RoomRequest, SwitchNotes, View } from "../types.js" */
 
@@ -23,7 +24,8 @@ import { isLoss, messageOf } from "./errors.js";
  * @property {string} [trouble] why it is off, unless the user or a moderator did that
  * @property {MediaStreamTrack} [track]
  * @property {MediaStreamTrack} [sound] of a shared tab
- * @property {MediaStreamTrack} [own] the application's, of which `track` is a copy
+ * @property {MediaStreamTrack} [own] the application's, of which `track` is a copy. It stays after a fault
+ * @property {AbortController} [following] that one
  * @property {boolean} [byUser]
  * @property {boolean} [told] the room knows
  * @property {boolean} [live] the track is in the preview or the call
@@ -33,7 +35,6 @@ import { isLoss, messageOf } from "./errors.js";
 const REMEMBERED = ["microphone", "camera"];
 /** @type {Device[]} */
 const DEVICES = [...REMEMBERED, "screen"];
-const FOLLOW_OWN_EVERY_MS = 40;
 const ENDED = {
   microphone: "Nobody can hear you, because your microphone was unplugged or taken away.",
   camera: "Nobody can see you, because your camera was unplugged or taken away.",
@@ -55,7 +56,11 @@ const FORGETFUL = { has: () => false, set() {} };
 const isWanted = ({ on, trouble }) => Boolean(on || (trouble && trouble !== QUIETED));
 
 /** @param {Press} press */
-const stop = ({ track, sound }) => [track, sound].forEach((each) => each?.stop());
+function stop({ track, sound, following }) {
+  track?.stop();
+  sound?.stop();
+  following?.abort();
+}
 
 export class Devices {
   /** The ids of the microphone and the camera to open next, from enumerateDevices(). */
@@ -114,6 +119,7 @@ export class Devices {
     if (own && (own.kind === "audio") !== (device === "microphone")) throw new TypeError(`That track is not one for a ${device}.`);
     this.#chosen.add(device);
     if (this.#muted || this.#released) return !on;
+    if (own?.readyState === "ended") return this.#set(device, false).then(() => false);
     const setting = this.#set(device, Boolean(on), "", own);
     this.#latest[device].byUser = true;
     await setting;
@@ -216,16 +222,17 @@ export class Devices {
   };
 
   /**
-   * An application mutes its track by stopping or disabling it, and neither has an event.
    * @param {Device} device
    * @param {Press} press
    */
   #followOwn(device, press) {
     const { own, track } = press;
-    if (!own || track?.readyState !== "live") return;
-    if (own.readyState === "ended") return void this.#set(device, false);
-    track.enabled = own.enabled;
-    setTimeout(() => this.#followOwn(device, press), FOLLOW_OWN_EVERY_MS);
+    if (!own || !track) return;
+    press.following = new AbortController();
+    followOwnTrack(own, () => {
+      track.enabled = own.enabled;
+      if (own.readyState === "ended") this.#set(device, false);
+    }, press.following.signal);
   }
 
   /**
@@ -235,7 +242,7 @@ export class Devices {
    * @param {string} trouble
    */
   #fail(device, press, trouble) {
-    if (this.#latest[device] === press && press.on) this.#set(device, false, trouble);
+    if (this.#latest[device] === press && press.on) this.#set(device, false, trouble, press.own);
   }
 
   /**
