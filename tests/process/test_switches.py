@@ -1,5 +1,6 @@
 """A device is live only by its user's wish, whatever orders and restarts come between."""
 
+import shutil
 import time
 
 from harness import Call, Floor, Kind, Peer, now, wait_until
@@ -42,3 +43,21 @@ def test_an_unmute_does_not_switch_on_what_the_operator_switched_off(call: Call)
         time.sleep(0.5)
 
     assert not is_heard(ada, floor)
+
+
+def test_a_mute_that_a_new_device_inherits_switches_its_devices_off(call: Call) -> None:
+    ada, bo = call.gather(2)
+    ada.request("mute", target=bo.name).acked()
+    bo.stop()
+    bo.run.process.wait()
+    shutil.rmtree(bo.state_dir)
+    bo.identity.unlink()
+    call.restart(bo)
+    bo.wait_for("state", bo.run.started_at, state="connected")
+    floor = call.speak(bo)
+    bo.wait_for("applied", index=ada.request("unmute", target=bo.name).acked()["index"])
+    time.sleep(1)
+    assert not ada.arrivals(floor)
+
+    bo.switch_on()
+    call.wait_for_media(floor)

@@ -4,15 +4,21 @@
 
 namespace lanternhall::control {
 
-// A limit on speech switches a guest's devices off when the gate follows the ledger. A member that
-// was cut off or down applies the limit and its lifting in one step, so the gate never sees it.
-// This class then switches them off.
+// Switches this member's devices off for the two silences that nothing else tells it of.
+//
+// A limit on speech does that when the gate follows the ledger. But a member that was cut off or
+// down applies the limit and its lifting in one step, so the gate never sees it. A mute does it
+// with its event. But a device that inherits a mute from its name or account gets no such event.
 class UnseenLimit {
  public:
   // Call this after each entry.
   void follow(Replica& replica);
 
  private:
+  void follow_mute(Replica& replica);
+  void follow_limit(Replica& replica);
+
+  bool is_muted_ = false;
   std::optional<MicrophoneMuted> limit_;  // while this member is on the roster and may not speak
 };
 
