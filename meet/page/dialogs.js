@@ -14,6 +14,15 @@ export const closeDialogs = () => dialogs.forEach((dialog) => dialog.close());
 export function askFirst(question, action) {
   // A browser's own question stops the page. Only Chromium, which hands devices straight to a Worker, sends on.
   if ("MediaStreamTrackProcessor" in window) return void (confirm(question) && action());
+  askInPage(question, action);
+}
+
+/**
+ * As askFirst(), while the page goes on drawing.
+ * @param {string} question
+ * @param {() => unknown} action
+ */
+export function askInPage(question, action) {
   closeDialogs();
   byId("question-text").textContent = question;
   byId("agree").onclick = () => void action();

@@ -1,7 +1,7 @@
 // What a moderator can do to the meeting as a whole.
 import { backend } from "./backend.js";
 import { addLine, complain, request } from "./chat.js";
-import { askFirst } from "./dialogs.js";
+import { askFirst, askInPage } from "./dialogs.js";
 import { byId, find } from "./elements.js";
 import { act } from "./requests.js";
 import { listed, t, told } from "./words.js";
@@ -12,10 +12,12 @@ const KEEP_IT = t`Keep it to yourself: whoever opens it joins as you, with your 
 /** @param {string} selector */
 const box = (selector) => find(document, selector, HTMLInputElement);
 let link = "";
+let shown = 0; // the index of the last event
 let lastChoice = 0; // the number of its request
 
 /** @param {import("./types.js").View} view */
 export function drawModerating(view) {
+  shown = view.index;
   const invite = view.moderator_link;
   link = invite && backend.invitationIn({ ...view, invite, link: view.link && new URL(`#${invite}`, view.link).href });
   byId("open-moderating").hidden = !view.may.keep_order;
@@ -63,12 +65,21 @@ byId("copy-moderator-link").onclick = async () => {
   addLine({ kind: "invite", text: copied ? t`Copied your moderator's link.` + ` ${KEEP_IT}` : `${KEEP_IT} ${link}` });
 };
 
+/**
+ * A browser's own question stops the page, so messages may have come that the user has not been shown.
+ * @param {"delete_chat" | "delete_all_chat"} which
+ */
+async function deleteChat(which) {
+  const answer = await request({ do: which, shown });
+  if (answer && !answer.request) askInPage(t`More messages have come meanwhile. Delete those too?`, () => request({ do: which }));
+}
+
 byId("delete-chat").onclick = () =>
   askFirst(t`Delete this meeting's chat so far, for everyone? Those who were at earlier meetings keep their minutes. This cannot be undone.`,
-    () => request({ do: "delete_chat" }));
+    () => deleteChat("delete_chat"));
 byId("delete-all-chat").onclick = () =>
   askFirst(t`Delete all chat so far for everyone, even from the minutes of earlier meetings? This cannot be undone.`,
-    () => request({ do: "delete_all_chat" }));
+    () => deleteChat("delete_all_chat"));
 byId("end").onclick = () =>
   askFirst(t`End the meeting for everyone? The ${told(backend.invitation)} will work again next time.`, () => request({ do: "end" }));
 byId("reopen").onclick = () => request({ do: "reopen" });

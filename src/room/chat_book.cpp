@@ -57,6 +57,7 @@ bool ChatBook::settle_doubts() {
 // Marks where each meeting begins, and says so if the events begin in the middle of one.
 bool ChatBook::follow_log(const CallEvent& event) {
   if (!event.is_logged() && event.type != Type::kForgotten) return false;
+  if (event.type == Type::kChat) last_text_ = event.index;
   const bool is_first = std::exchange(index_, event.index) == 0;
   if (event.begins_meeting) {
     add("meeting", {{"text", ""}, {"time_ms", event.time_ms}});

@@ -25,6 +25,8 @@ class ChatBook {
   void add(std::string_view kind, nlohmann::json fields = {{"text", ""}});
 
   uint64_t next_line() const { return lines_dropped_ + lines_.size(); }
+  // The index of the last line of chat, or 0.
+  uint64_t last_text() const { return last_text_; }
   // Sets `lines`, from that number on, `next_line`, `index`, `waiting`, `doubts`, `orders`, `asked`
   // and `unsaved`.
   void write(uint64_t from, nlohmann::json& view) const;
@@ -58,6 +60,7 @@ class ChatBook {
   std::vector<Doubt> doubts_;
   std::set<uint64_t> found_;  // the indexes of lines that have settled a doubt
   uint64_t index_ = 0;        // of the last event
+  uint64_t last_text_ = 0;
   bool is_connected_ = false;
 };
 

@@ -24,7 +24,7 @@ constexpr std::array<std::pair<std::string_view, Action>, 10> kOrders{
      {"admit", Action::kAdmit},
      {"turn_away", Action::kTurnAway}}};
 // Each with the field that holds its argument, if it takes one.
-constexpr std::array<std::tuple<std::string_view, Action, const char*>, 16> kByName{
+constexpr std::array<std::tuple<std::string_view, Action, const char*>, 15> kByName{
     {{"transfer_host", Action::kTransferHost, "target"},
      {"move", Action::kMove, "target"},
      {"unban", Action::kUnban, "target"},
@@ -39,8 +39,7 @@ constexpr std::array<std::tuple<std::string_view, Action, const char*>, 16> kByN
      {"raise_hand", Action::kRaiseHand, nullptr},
      {"mute_all", Action::kMuteAll, nullptr},
      {"replace_invite", Action::kReplaceInvite, nullptr},
-     {"end", Action::kEnd, nullptr},
-     {"delete_all_chat", Action::kDeleteChat, nullptr}}};
+     {"end", Action::kEnd, nullptr}}};
 constexpr int kMinutesADay = 24 * 60;
 constexpr std::array<std::pair<std::string_view, Track>, 3> kSwitches{
     {{"microphone", Track::kAudio}, {"camera", Track::kVideo}, {"screen", Track::kScreen}}};
@@ -129,7 +128,10 @@ std::optional<PageRequest> request_in(Fields& fields) {
   if (verb == "vote") return CastBallot{fields.number("vote"), fields.text("choice")};
   if (verb == "message") return fields.message();
   if (verb == "doubt") return DoubtedChat{fields.text("text"), fields.number("after")};
-  if (verb == "delete_chat") return ByName{Action::kDeleteChat, std::string(kOnlyThisMeeting)};
+  if (verb == "delete_chat" || verb == "delete_all_chat") {
+    return DeleteChat{verb == "delete_chat" ? std::string(kOnlyThisMeeting) : "",
+                      fields.has("shown") ? fields.number("shown") : UINT64_MAX};
+  }
   if (verb == "react") return React{fields.text("with")};
   if (verb == "record") return Record{fields.flag("on")};
   if (verb == "quality") return ShowQuality{fields.flag("on")};

@@ -29,6 +29,11 @@ struct ByName {
   Action action = Action::kUnban;
   std::string target;
 };
+// It is not asked of the call if chat has come after the index that the page has shown.
+struct DeleteChat {
+  std::string scope;
+  uint64_t shown = 0;
+};
 struct CastBallot {
   uint64_t vote = 0;
   std::string choice;
@@ -70,8 +75,9 @@ struct Save {
   bool is_signed() const { return what == "signed_minutes" || what == "earlier_signed_minutes"; }
 };
 
-using PageRequest = std::variant<Chat, DoubtedChat, Order, ByName, CastBallot, SendMessage, Watch,
-                                 Switch, Leave, React, Record, ShowQuality, SetClock, Save>;
+using PageRequest =
+    std::variant<Chat, DoubtedChat, Order, ByName, DeleteChat, CastBallot, SendMessage, Watch,
+                 Switch, Leave, React, Record, ShowQuality, SetClock, Save>;
 
 struct PageMessage {
   uint64_t number = 0;                 // 0 if it has none that can be read

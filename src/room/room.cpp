@@ -463,6 +463,11 @@ std::string Room::perform(const ByName& request) {
   return {};
 }
 
+std::string Room::perform(const DeleteChat& deletion) {
+  if (chat_.last_text() > deletion.shown) return {};
+  return perform(ByName{Action::kDeleteChat, deletion.scope});
+}
+
 std::string Room::perform(const CastBallot& ballot) {
   asked_ = participant_.vote(ballot.vote, ballot.choice);
   return {};

@@ -50,6 +50,7 @@ class Room {
   std::string perform(const DoubtedChat& chat);
   std::string perform(const Order& order);
   std::string perform(const ByName& request);
+  std::string perform(const DeleteChat& deletion);
   std::string perform(const CastBallot& ballot);
   std::string perform(const SendMessage& message);
   std::string perform(const Watch& watch);

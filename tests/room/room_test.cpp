@@ -41,6 +41,16 @@ class RoomTest : public testing::Test {
   uint64_t number = 0;
 };
 
+TEST_F(RoomTest, ADeletionIsNotAskedForIfChatHasComeThatThePageHasNotShown) {
+  room.on_event({.type = Type::kChat, .name = "bo", .text = "spam", .index = 4});
+  room.on_event({.type = Type::kChat, .name = "cy", .text = "aye", .index = 5});
+  room.on_event({.type = Type::kJoin, .name = "di", .index = 6});
+  ask({{"do", "delete_chat"}, {"shown", 4}});
+  EXPECT_THAT(ada.requests, IsEmpty());
+  ask({{"do", "delete_chat"}, {"shown", 5}});
+  EXPECT_EQ(ada.requests.size(), 1U);
+}
+
 TEST_F(RoomTest, ADeletionLeavesTheLinesAfterItsIndexOnThePage) {
   room.on_event({.type = Type::kChat, .name = "bo", .text = "spam", .index = 4});
   room.on_event({.type = Type::kChat, .name = "cy", .text = "aye", .index = 5});

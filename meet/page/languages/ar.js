@@ -187,6 +187,7 @@ export default {
   "Your latest order is not yet saved.": "لم يُحفظ أمرك الأخير بعد.",
   "Copied your moderator's link.": "نُسخ رابط المشرف الخاص بك.",
   "Delete this meeting's chat so far, for everyone? Those who were at earlier meetings keep their minutes. This cannot be undone.": "هل تحذف دردشة هذا الاجتماع حتى الآن لدى الجميع؟ يحتفظ من حضروا اجتماعات سابقة بمحاضرهم. لا يمكن التراجع عن ذلك.",
+  "More messages have come meanwhile. Delete those too?": "وصلت رسائل أخرى في هذه الأثناء. هل تحذفها أيضًا؟",
   "Delete all chat so far for everyone, even from the minutes of earlier meetings? This cannot be undone.": "هل تحذف كل الدردشة حتى الآن لدى الجميع، حتى من محاضر الاجتماعات السابقة؟ لا يمكن التراجع عن ذلك.",
   "End the meeting for everyone? The {} will work again next time.": "هل تنهي الاجتماع للجميع؟ سيعمل {} مجددًا في المرة القادمة.",
   "Reopen without them? Chat and decisions that only they have will be missing from the meeting.": "هل تعيد الفتح من دونهم؟ سيفقد الاجتماع ما لديهم وحدهم من دردشة وقرارات.",

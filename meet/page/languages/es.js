@@ -187,6 +187,7 @@ export default {
   "Your latest order is not yet saved.": "Tu última orden aún no está guardada.",
   "Copied your moderator's link.": "Se ha copiado tu enlace de moderador.",
   "Delete this meeting's chat so far, for everyone? Those who were at earlier meetings keep their minutes. This cannot be undone.": "¿Borrar para todos el chat de esta reunión hasta ahora? Quienes estuvieron en reuniones anteriores conservan sus actas. No se puede deshacer.",
+  "More messages have come meanwhile. Delete those too?": "Mientras tanto han llegado más mensajes. ¿Borrarlos también?",
   "Delete all chat so far for everyone, even from the minutes of earlier meetings? This cannot be undone.": "¿Borrar para todos todo el chat hasta ahora, incluso de las actas de reuniones anteriores? No se puede deshacer.",
   "End the meeting for everyone? The {} will work again next time.": "¿Terminar la reunión para todos? El {} volverá a funcionar la próxima vez.",
   "Reopen without them? Chat and decisions that only they have will be missing from the meeting.": "¿Reabrir sin ellos? Faltarán en la reunión el chat y las decisiones que solo ellos tengan.",
