@@ -27,6 +27,10 @@ bool LoggedMeeting::holds(uint64_t index) const {
       lines, [&](const Json& line) { return line.value("index", uint64_t{0}) == index; });
 }
 
+uint64_t LoggedMeeting::last_index() const {
+  return lines.back()[lines.back().contains("index") ? "index" : "last"].get<uint64_t>();
+}
+
 uint64_t LoggedMeeting::began_ms() const {
   const auto first =
       std::ranges::find_if(lines, [](const Json& line) { return line.contains("time_ms"); });

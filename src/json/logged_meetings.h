@@ -18,6 +18,7 @@ struct LoggedMeeting {
   // whatever bots do by themselves, fail this test.
   bool was_held_by_people() const;
   bool holds(uint64_t index) const;
+  uint64_t last_index() const;
   // The Unix time of its first event, or 0.
   uint64_t began_ms() const;
 };

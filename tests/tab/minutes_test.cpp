@@ -234,5 +234,22 @@ TEST_F(MinutesOfTabs, AndEveryPageTellOfTheEndThoughSomeoneWasMuted) {
   }
 }
 
+TEST_F(MinutesOfTabs, AreNotSignedWhileTheStorageLacksTheirEnd) {
+  FakeTab& ada = join("ada");
+  FakeTab& bo = join("bo");
+  say(bo, "the motion");
+  time.run_for(2s);
+  profiles["ada"].is_full = true;
+  say(bo, "the objection");
+  time.run_for(5s);
+  ASSERT_EQ(ada.chat_lines.back(), "the objection");
+  EXPECT_EQ(ada.save("signed_minutes"), "");
+  EXPECT_THAT(ada.latest["error"].get<std::string>(), HasSubstr("could not be stored"));
+
+  profiles["ada"].is_full = false;
+  time.run_for(5s);
+  EXPECT_THAT(ada.save("signed_minutes"), HasSubstr("the objection"));
+}
+
 }  // namespace
 }  // namespace lanternhall::browser
