@@ -257,6 +257,7 @@ void CallSession::set_away(Time now, bool away, Time since) {
 void CallSession::store_confirmed() {
   StoredProfile profile = saver_.profile();
   profile.name = name_;
+  profile.kicked = false;
   profile.confirm(invite_);
   if (switched_on_before_entry_)
     profile.switched_on_after = std::max(profile.switched_on_after, replayed_through_);
@@ -418,7 +419,7 @@ void CallSession::end(const Event& last) {
   if (std::exchange(confirmed_, false)) store_confirmed();
   StoredProfile profile = saver_.profile();
   const auto* change = std::get_if<StateChanged>(&last);
-  profile.kicked = change != nullptr && change->state == PeerState::kKicked;
+  profile.kicked |= change != nullptr && change->state == PeerState::kKicked;
   const auto* refusal = std::get_if<JoinRefused>(&last);
   profile.forked = refusal != nullptr && refusal->cause == Cause::kForked;
   // Members who are away know only their own invites' servers, so one that answers is kept.

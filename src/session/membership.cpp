@@ -93,7 +93,6 @@ Result<Membership> membership_of(Applicant applicant) {
     profile.name = *name;
     profile.invite = invite;
   }
-  profile.kicked = false;
   PeerConfig config{.suite = &real_suite(),
                     .call_secret = invite.secret,
                     .other_secrets = known_secrets(profile),

@@ -37,7 +37,7 @@ struct StoredProfile {
   MemberId member = kNobody;
   Invite invite;
   std::vector<Secret> retired;  // of invites since replaced, oldest first
-  bool kicked = false;          // in its last run
+  bool kicked = false;          // and not let in since
   Switches switches;            // for a folder that has no SwitchFile. It lacks the screen
   std::vector<Secret> retired_codes;
   uint64_t switched_on_after = 0;    // the last event known when a device was last switched on

@@ -29,6 +29,21 @@ TEST_F(OneBrowser, KeepsABanUnderAnotherSpellingAndAsksOfANewName) {
   EXPECT_TRUE(time.run_until([&] { return known.is_connected() && newcomer.is_connected(); }, 5s));
 }
 
+TEST_F(OneBrowser, KeepsABanThroughAReloadWhileJoining) {
+  FakeTab& ada = join("Ada");
+  FakeTab& removed = join("Ed");
+  order(ada, {{"do", "kick"}, {"target", "Ed"}});
+  order(ada, {{"do", "door"}, {"to", "open"}});
+  removed.crash();
+
+  FakeTab& again = open("Ed");
+  ASSERT_EQ(failure_of(again), "");
+  time.run_for(20ms);
+  ASSERT_NE(again.view["state"], "kicked");
+  again.crash();
+  EXPECT_THAT(failure_of(site.open(profiles["Ed"], "Milo", link)), HasSubstr("removed Ed"));
+}
+
 TEST_F(OneBrowser, KeepsAModeratorUnderAnotherSpellingAndWarnsOfANewName) {
   FakeTab& ada = join("ada");
   join("bo");
