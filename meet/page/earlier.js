@@ -26,7 +26,7 @@ function draw({ members = [], moderators_link }) {
 }
 
 export async function showEarlierVisits() {
-  const visits = await call.visits();
+  const visits = await call.visits(backend.grant);
   if (!visits) return;
   if (visits.fault) say(byId("entry-error"), visits.fault);
   nameBox.oninput = () => draw(visits);

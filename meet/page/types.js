@@ -149,7 +149,7 @@
  * @typedef {object} Room
  * @property {() => Promise<Preview>} preview tells the call nothing
  * @property {() => Promise<void> | undefined} [loaded] resolves once it has no more to download
- * @property {() => Promise<Visits>} [visits]
+ * @property {(grant: Visit["grant"]) => Promise<Visits>} [visits]
  * @property {(number: number) => Promise<SavedFile[]>} [keptMinutes] of one of those visits' meetings
  * @property {(visit: Visit) => Promise<MessagePort | string>} join gives the way to the member for sound and picture
  * @property {(onOverdue: (notice: string) => void) => Promise<View>} nextView

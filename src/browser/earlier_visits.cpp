@@ -3,12 +3,20 @@
 #include <fmt/format.h>
 
 #include "core/log/replay.h"
+#include "core/membership/grant.h"
 #include "core/membership/names.h"
 #include "session/translation.h"
 
 namespace lanternhall::browser {
 
 using nlohmann::json;
+
+namespace {
+
+// In a label it comes between the name and the account. No name can hold it.
+constexpr char kBeforeAccount = '\n';
+
+}  // namespace
 
 Recollection::Recollection(const KeptMember& kept, const std::string& name, size_t most_meetings,
                            uint64_t through)
@@ -26,46 +34,76 @@ Recollection::Recollection(const KeptMember& kept, const std::string& name, size
           [&] {
             minutes = {name, most_meetings, kept.unsaved};
           },
-      .on_doubt = [this] { minutes.current().note_doubt(); }};
+      .on_doubt = [this] { minutes.current().note_doubt(); },
+      .on_grant =
+          [this](std::string_view token) {
+            if (const Result<Grant> grant = read_grant(token)) account = grant->account;
+          }};
   const auto own = replay.run(kept.state, kept.state.starts, through, kept.profile.member);
   is_moderator = own && own->member.appointed() && own->presence != control::Presence::kKicked;
+  if (own) account = own->member.account;
 }
 
-std::string EarlierVisits::key_of(const Invite& invite, std::string_view name) {
-  return fmt::format("{:016x} {}", invite.call, name);
+std::string EarlierVisits::key_of(const Invite& invite, std::string_view label) {
+  return fmt::format("{:016x} {}", invite.call, label);
 }
 
 void EarlierVisits::add(std::string_view key, std::span<const Bytes> entries) {
   Result<KeptMember> kept = read_entries(entries);
-  if (kept && (kept->state.holds_log() || !kept->forks.empty() || kept->profile.kicked))
-    members_[std::string(key.substr(key.find(' ') + 1))] = std::move(*kept);
+  if (!kept || !(kept->state.holds_log() || !kept->forks.empty() || kept->profile.kicked)) return;
+  const std::string label(key.substr(key.find(' ') + 1));
+  const std::string name = label.substr(0, label.find(kBeforeAccount));
+  const Recollection past(*kept, name, 0);
+  std::string account = name == label ? past.account : label.substr(name.size() + 1);
+  for (const Bytes& fork : kept->forks) {
+    if (!account.empty()) break;
+    if (const Result<KeptMember> former = read_entries({&fork, 1}))
+      account = Recollection(*former, name, 0).account;
+  }
+  members_[label] = {name, account, past.is_moderator, std::move(*kept)};
 }
 
-std::string EarlierVisits::known_as(std::string_view name) const {
-  if (members_.contains(name)) return std::string(name);
-  for (const auto& [known, kept] : members_) {
-    if (control::alike_but_for_case(known, name)) return known;
+bool EarlierVisits::has_account(std::optional<std::string_view> name) const {
+  return std::ranges::any_of(members_, [&](const auto& each) {
+    const Visitor& visitor = each.second;
+    return !visitor.account.empty() && (!name || control::alike_but_for_case(visitor.name, *name));
+  });
+}
+
+std::string EarlierVisits::known_as(std::string_view name, std::string_view account) const {
+  const auto own = members_.find(name);
+  if (own != members_.end() && own->second.may_be(account)) return own->first;
+  for (const auto& [label, visitor] : members_) {
+    if (visitor.may_be(account) && control::alike_but_for_case(visitor.name, name)) return label;
   }
   return {};
 }
 
+std::string EarlierVisits::new_label(std::string_view name, std::string_view account) const {
+  return members_.contains(name) ? fmt::format("{}{}{}", name, kBeforeAccount, account)
+                                 : std::string(name);
+}
+
 std::string EarlierVisits::removed() const {
-  for (const auto& [name, kept] : members_) {
-    if (kept.profile.kicked) return name;
+  for (const auto& [label, visitor] : members_) {
+    if (visitor.kept.profile.kicked) return visitor.name;
   }
   return {};
 }
 
 std::string EarlierVisits::moderator() const {
-  for (const auto& [name, kept] : members_) {
-    if (Recollection(kept, name, 0).is_moderator) return name;
+  for (const auto& [label, visitor] : members_) {
+    if (visitor.is_moderator) return visitor.name;
   }
   return {};
 }
 
-json EarlierVisits::summary() {
+json EarlierVisits::summary(std::string_view account) {
   json members = json::array();
-  for (const auto& [name, kept] : members_) {
+  for (const auto& [label, visitor] : members_) {
+    if (!visitor.may_be(account)) continue;
+    const std::string& name = visitor.name;
+    const KeptMember& kept = visitor.kept;
     Recollection past(kept, name, SIZE_MAX);
     json meetings = json::array();
     const auto offer = [&](Recollection& log, bool set_aside) {

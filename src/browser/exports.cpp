@@ -124,7 +124,9 @@ void LANTERNHALL_EXPORT(prepare)(bool has_list) {
 }
 
 // With the link.
-void LANTERNHALL_EXPORT(look)() { worker.tab->look(worker.now(), worker.text(0)); }
+void LANTERNHALL_EXPORT(look)(bool awaits_grant) {
+  worker.tab->look(worker.now(), worker.text(0), awaits_grant);
+}
 void LANTERNHALL_EXPORT(save_kept_minutes)(size_t number, int utc_offset_minutes) {
   worker.tab->save_kept_minutes(number, utc_offset_minutes);
 }

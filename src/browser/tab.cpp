@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/keeper/wire/channel.h"
+#include "core/membership/grant.h"
 #include "json/signed_minutes.h"
 #include "session/text.h"
 
@@ -27,6 +28,12 @@ std::string as_sentence(std::string_view why) {
 size_t characters_within(std::string_view text, size_t bytes) {
   const auto begins_one = [](char byte) { return (byte & 0xc0) != 0x80; };
   return std::ranges::count_if(text.substr(1, bytes), begins_one);
+}
+
+// The host checks its signature. Whoever could forge one here could also read the storage.
+std::string account_in(std::string_view token) {
+  const Result<Grant> grant = read_grant(trimmed(token));
+  return grant ? grant->account : "";
 }
 
 }  // namespace
@@ -65,7 +72,7 @@ void Tab::on_socket_closed(Time now, size_t server) {
   leave_dead_group(now);
 }
 
-void Tab::look(Time now, std::string_view link) {
+void Tab::look(Time now, std::string_view link, bool awaits_grant) {
   if (stage_ != Stage::kPreview) return;
   const Result<Invite> invite = read_invite(link);
   const Result<std::optional<Secret>> identity = identity_in(link);
@@ -74,6 +81,8 @@ void Tab::look(Time now, std::string_view link) {
     return browser_.page.post(room::to_text({{"visits", {{"fault", fault}}}}));
   }
   linked_identity_ = *identity;
+  invite_ = *invite;
+  awaits_grant_ = awaits_grant;
   turn_to_group_of(now, *invite);
   browser_.page.list(EarlierVisits::key_of(*invite, {}));
 }
@@ -85,9 +94,14 @@ void Tab::on_listed(std::string_view key, std::span<const Bytes> entries) {
 void Tab::on_all_listed() {
   if (stage_ == Stage::kListing) choose_member();
   if (stage_ != Stage::kPreview) return;
-  browser_.page.post(room::to_text(
-      {{"visits",
-        {{"members", visits_.summary()}, {"moderators_link", linked_identity_.has_value()}}}}));
+  if (awaits_grant_ && visits_.has_account()) return ask_for_grant(new_identity());
+  post_visits({});
+}
+
+void Tab::post_visits(std::string_view account) {
+  browser_.page.post(room::to_text({{"visits",
+                                     {{"members", visits_.summary(account)},
+                                      {"moderators_link", linked_identity_.has_value()}}}}));
 }
 
 void Tab::save_kept_minutes(size_t number, int utc_offset_minutes) {
@@ -184,10 +198,26 @@ void Tab::load_once_welcomed() {
   browser_.page.list(EarlierVisits::key_of(invite_, {}));
 }
 
-// A moderator's link says by itself who this is.
+Secret Tab::new_identity() const {
+  return linked_identity_.value_or(secret_for("lanternhall 1 page identity"));
+}
+
+void Tab::ask_for_grant(const Secret& identity) {
+  if (std::exchange(has_asked_for_grant_, true)) return;
+  browser_.page.post(room::to_text(
+      {{"wants_grant", {{"call", call_id_of(invite_)}, {"device", device_of(identity)}}}}));
+}
+
+// A moderator's link says by itself who this is. Otherwise the name does, unless an account has had
+// it here. That account's device must not be named to the backend as another user's.
 void Tab::choose_member() {
+  if (awaits_grant_ && grant_.empty() && (has_asked_for_grant_ || visits_.has_account(name_))) {
+    stage_ = Stage::kAwaitingAccount;
+    return ask_for_grant(new_identity());
+  }
   const EarlierVisits visits = std::exchange(visits_, {});
-  const std::string known = linked_identity_ ? name_ : visits.known_as(name_);
+  const std::string account = account_in(grant_);
+  const std::string known = linked_identity_ ? name_ : visits.known_as(name_, account);
   if (known.empty()) {
     if (const std::string removed = visits.removed(); !removed.empty() && !is_someone_else_) {
       browser_.page.post(room::to_text({{"removed", removed}}));
@@ -198,7 +228,8 @@ void Tab::choose_member() {
     moderator_here_ = visits.moderator();
   }
   stage_ = Stage::kLoading;
-  browser_.page.load(EarlierVisits::key_of(invite_, known.empty() ? name_ : known));
+  browser_.page.load(
+      EarlierVisits::key_of(invite_, known.empty() ? visits.new_label(name_, account) : known));
 }
 
 void Tab::on_loaded(Time now, Loading outcome, std::span<const Bytes> entries) {
@@ -206,28 +237,28 @@ void Tab::on_loaded(Time now, Loading outcome, std::span<const Bytes> entries) {
   if (outcome == Loading::kLocked) {
     return fail("this meeting is open under that name in another tab");
   }
-  Result<KeptMember> kept = entries.empty()
-                                ? KeptMember{.identity = linked_identity_.value_or(
-                                                 secret_for("lanternhall 1 page identity"))}
-                                : read_entries(entries);
+  Result<KeptMember> kept =
+      entries.empty() ? KeptMember{.identity = new_identity()} : read_entries(entries);
   if (!kept) return fail(kept.why() + ", so join under another name");
   // Only a run that was let in gets a log. One that was refused binds the name to nobody.
   if (linked_identity_ && !kept->state.holds_log()) kept->identity = *linked_identity_;
   if (linked_identity_ && linked_identity_ != kept->identity)
     return fail(
         "this browser was a guest under that name, so use the moderator's link under another");
-  if (!awaits_grant_) return enter(now, outcome, std::move(*kept));
+  if (!awaits_grant_ || (!grant_.empty() && kept->identity == new_identity()))
+    return enter(now, outcome, std::move(*kept));
   stage_ = Stage::kAwaitingGrant;
-  const std::string device = device_of(kept->identity);
+  ask_for_grant(kept->identity);
   loaded_ = {outcome, std::move(*kept)};
-  browser_.page.post(
-      room::to_text({{"wants_grant", {{"call", call_id_of(invite_)}, {"device", device}}}}));
 }
 
 void Tab::on_grant(Time now, std::string_view grant) {
-  if (stage_ != Stage::kAwaitingGrant) return;
+  if (!std::exchange(has_asked_for_grant_, false) || stage_ == Stage::kFailed) return;
+  if (stage_ == Stage::kPreview) return post_visits(account_in(grant));
   if (trimmed(grant).empty()) return fail("the grant is empty");
   grant_ = grant;
+  if (stage_ == Stage::kAwaitingAccount) return choose_member();
+  if (stage_ != Stage::kAwaitingGrant) return;
   auto [outcome, kept] = *std::exchange(loaded_, std::nullopt);
   enter(now, outcome, std::move(kept));
 }
@@ -534,6 +565,7 @@ Time Tab::next_deadline() const {
       return std::min(servers_.deadline(), joined_at_ + kServerAnswersWithin);
     case Stage::kPreview:
     case Stage::kListing:
+    case Stage::kAwaitingAccount:
     case Stage::kLoading:
     case Stage::kAwaitingGrant:
     case Stage::kFounding:

@@ -55,14 +55,16 @@ class Tab final : private Platform, private PageStore::Listener {
   // Connects to the servers while the user looks at the preview. They learn of no meeting yet.
   Tab(const Browser& browser, Visit visit, Time now);
   // For the preview. Posts what is wrong with the link, or what this browser keeps of its call.
-  void look(Time now, std::string_view link);
+  void look(Time now, std::string_view link, bool awaits_grant = false);
   // Posts the files of one of the meetings that look() has told of.
   void save_kept_minutes(size_t number, int utc_offset_minutes);
   // Called once. An empty link starts a meeting, which may need the operator's token. In a browser
   // whose member was removed, a new name joins only if its user says that they are someone else.
   void join(Time now, std::string_view given_name, std::string_view link,
             std::string_view token = {}, bool is_someone_else = false, bool awaits_grant = false);
-  // Answers "wants_grant", which is posted with the call's id and the device's key.
+  // Answers "wants_grant", which is posted with the call's id and the device's key. If an account
+  // has used this browser, the first is asked for a new device, only to learn who the user is. In
+  // the preview, an empty grant says that there is none.
   void on_grant(Time now, std::string_view grant);
 
   void on_listed(std::string_view key, std::span<const Bytes> entries);
@@ -101,6 +103,7 @@ class Tab final : private Platform, private PageStore::Listener {
     kPreview,
     kAwaitingServer,
     kListing,
+    kAwaitingAccount,
     kLoading,
     kAwaitingGrant,
     kFounding,
@@ -127,6 +130,9 @@ class Tab final : private Platform, private PageStore::Listener {
   void warn_of_upgrade(uint8_t version);
   void warn_of_guess(PeerState state);
   void load_once_welcomed();
+  void post_visits(std::string_view account);
+  Secret new_identity() const;
+  void ask_for_grant(const Secret& identity);
   void choose_member();
   void enter(Time now, Loading outcome, KeptMember kept);
   void start(Time now, KeptMember kept);
@@ -149,6 +155,7 @@ class Tab final : private Platform, private PageStore::Listener {
   std::string token_;
   std::string grant_;
   bool awaits_grant_ = false;
+  bool has_asked_for_grant_ = false;                      // and has no answer yet
   std::optional<std::pair<Loading, KeptMember>> loaded_;  // meanwhile
   bool creates_call_ = false;
   bool is_someone_else_ = false;

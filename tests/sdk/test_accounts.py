@@ -2,6 +2,7 @@
 
 import json
 import signal
+from typing import Any
 
 from harness import Peer
 from harness.apps import App
@@ -90,3 +91,38 @@ def test_users_sign_in_and_vote_while_the_host_is_killed(call: TabCall) -> None:
         if account == "u3":
             ada.wait_for("screens.some((text) => /removed this account/.test(text))")
     bot.wait_for("applied", timeout_s=LOADS_WITHIN_S, kind="join", account="u4")
+
+
+def test_two_accounts_of_one_name_share_a_browser_and_nothing_else(call: TabCall) -> None:
+    backend = Backend(call.network, call.folder, "127.0.0.1:7100", "--demand-grants")
+    tab = call.open_browser("chromium")
+
+    def visit(account: str) -> tuple[int, str]:
+        """The number of meetings whose minutes it is offered, and the device that then joins."""
+        app = App(tab)
+        app.prepare(link=backend.call["link"])
+        app.get("void (window.grant = (ids) => new Promise((give) => (asked = { ids, give })))")
+
+        def with_grants(promise: str) -> Any:
+            app.get(f"""void (window.asked = window.outcome = null, {promise}.then(
+                (value = null) => (outcome = {{ value }}),
+                ({{ message }}) => (outcome = {{ message }})))""")
+            while "ids" in (step := app.wait_for("outcome ?? asked")):
+                devices.append((step["ids"]["device"], account))
+                grant = backend.grant(step["ids"]["device"], account, "Alex")
+                app.get(f"{{ const {{ give }} = asked; asked = null; give({json.dumps(grant)}); }}")
+            assert "message" not in step, step
+            return step["value"]
+
+        members = with_grants("call.visits(grant)")["members"]
+        with_grants("call.join({ name: 'Alex', grant })")
+        assert "index" in app.get("call.chat('my marks')")
+        app.get("call.leave()")
+        return sum(len(member["meetings"]) for member in members), devices[-1][0]
+
+    devices: list[tuple[str, str]] = []
+    first, other, first_again, other_again = map(visit, ("u1", "u2", "u1", "u2"))
+
+    assert (first[0], other[0], first_again[0], other_again[0]) == (0, 0, 1, 1)
+    assert first[1] == first_again[1] != other[1] == other_again[1]
+    assert len(dict(devices)) == len(set(devices)), "a device was named for both accounts"

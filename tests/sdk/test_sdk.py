@@ -113,9 +113,15 @@ def test_an_applications_own_track_is_followed_and_its_recording_announced(call:
 
     assert app.get("""navigator.mediaDevices.getUserMedia({ audio: true }).then(
         (stream) => call.devices.set("microphone", (window.own = stream.getTracks()[0])))""")
-    app.get("call.devices.choose('microphone', 'default').then(() => (own.enabled = false))")
-    app.wait_for("!call.devices.get('microphone').track.enabled")
-    app.get("own.stop()")
+    app.get("call.devices.choose('microphone', 'default')")
+    # Nothing else runs between the steps, as when a dialog follows.
+    assert app.get("""{
+        const { track } = call.devices.get("microphone");
+        own.enabled = false;
+        const { enabled } = track;
+        own.stop();
+        return [enabled, track.readyState];
+    }""") == [False, "ended"]
     app.wait_for("!call.self.microphone")
 
     record = "call.request({ do: 'record', on: true }).then(() => call.meeting.recording)"
@@ -123,6 +129,30 @@ def test_an_applications_own_track_is_followed_and_its_recording_announced(call:
     chair.request("who_may_record", to="moderators").acked()
     app.wait_for("!call.may.record")
     assert app.get(record)["threw"] == "Refused"
+
+
+def test_choosing_a_camera_does_not_replace_a_track_that_has_ended(call: TabCall) -> None:
+    call.camera = "testsrc2=160x90:5"
+    app = App(call.open_browser("chromium"))
+    app.prepare(server=call.server.url)
+    assert app.join(name="ada") is None
+    assert app.get("""call.devices.set("camera",
+        (window.blurred = new MediaStreamTrackGenerator({ kind: "video" })))""")
+    app.get("blurred.writable.close()")
+    app.wait_for("!call.devices.get('camera').on")
+
+    assert app.get("call.devices.choose('camera', '').then(() => call.devices.get('camera').on)") \
+        is False
+
+
+def test_a_glance_at_another_tab_while_the_member_loads_does_no_harm(call: TabCall) -> None:
+    app = App(call.open_browser("chromium"))
+    assert app.get(f"""{{
+        const call = new sdk.Call({{ server: "{call.server.url}" }});
+        const joining = call.join({{ name: "ada" }});
+        document.dispatchEvent(new Event("visibilitychange"));
+        return joining;
+    }}""") is None
 
 
 def test_requests_get_their_fates_and_a_page_can_join_again(call: TabCall) -> None:

@@ -206,9 +206,12 @@ export class Call {
     return this.#room.preview();
   }
 
-  /** What this browser keeps of its earlier visits to the call. */
-  async visits() {
-    return this.#room.visits?.();
+  /**
+   * What this browser keeps of its earlier visits to the call.
+   * @param {Visit["grant"]} [grant] without which it tells of no visit of an account
+   */
+  async visits(grant) {
+    return this.#room.visits?.(grant);
   }
 
   /** @param {number} number of one of those visits' meetings */

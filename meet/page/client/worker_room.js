@@ -16,7 +16,11 @@ export class WorkerRoom {
   #news = [];
   #onNews = () => {};
   /** @type {Record<string, ((message: any) => void)[]>} The room answers each kind of question in order. */
-  #awaiting = { answer: [], visits: [], kept_minutes: [], wants_grant: [] };
+  #awaiting = { answer: [], visits: [], kept_minutes: [] };
+  /** @type {Visit["grant"]} */
+  #grant;
+  /** @type {((error: unknown) => void) | undefined} while it joins */
+  #onNoGrant;
   #removed = "";
   #hasJoined = false;
 
@@ -40,9 +44,24 @@ export class WorkerRoom {
   #take(message) {
     const kind = Object.keys(this.#awaiting).find((each) => each in message);
     if (kind) return this.#awaiting[kind].shift()?.(kind === "answer" ? message : message[kind]);
+    if ("wants_grant" in message) return void this.#fetchGrant(message.wants_grant);
     if ("removed" in message) return void (this.#removed = message.removed);
     this.#news.push(message);
     this.#onNews();
+  }
+
+  /** @param {{ call: string, device: string }} ids */
+  async #fetchGrant(ids) {
+    const peer = this.#peer;
+    try {
+      const text = await this.#grant?.(ids);
+      if (typeof text !== "string") throw new TypeError("The function for the grant must give it as text.");
+      peer?.giveGrant(text);
+    } catch (error) {
+      if (peer !== this.#peer) return;
+      if (this.#onNoGrant) this.#onNoGrant(error);
+      else peer?.giveGrant("");
+    }
   }
 
   /** @type {(kind: string) => Promise<any>} */
@@ -59,10 +78,14 @@ export class WorkerRoom {
     return this.#peer?.loaded;
   }
 
-  /** @returns {Promise<Visits>} */
-  async visits() {
+  /**
+   * @param {Visit["grant"]} grant
+   * @returns {Promise<Visits>}
+   */
+  async visits(grant) {
     if (!this.#link) return {};
-    this.#prepared().look(this.#link);
+    this.#grant = grant;
+    this.#prepared().look(this.#link, Boolean(grant));
     return this.#next("visits");
   }
 
@@ -79,15 +102,14 @@ export class WorkerRoom {
     const peer = this.#prepared();
     this.#removed = "";
     const joining = peer.join({ name, token, isSomeoneElse, link: this.#link, awaitsGrant: Boolean(grant) }, (stopped) => this.#take({ stopped }));
-    const granting = grant && this.#next("wants_grant").then(grant).then((text) => {
-      if (typeof text !== "string") throw new TypeError("The function for the grant must give it as text.");
-      peer.giveGrant(text);
-    });
+    this.#grant = grant;
+    const noGrant = new Promise((_, reject) => (this.#onNoGrant = reject));
     try {
-      await Promise.race([joining, Promise.all([this.#checkOrigin(), granting, joining])]);
+      await Promise.race([joining, noGrant, Promise.all([this.#checkOrigin(), joining])]);
     } catch (error) {
       peer.close();
       this.#peer = null;
+      this.#onNoGrant = undefined;
       for (const waiting of Object.values(this.#awaiting)) waiting.length = 0;
       throw this.#removed ? new Removed(/** @type {Error} */ (error).message, { cause: this.#removed }) : error;
     }

@@ -22,7 +22,7 @@
  * @typedef {{kind: "start", name: string, link: string, token: string, isSomeoneElse: boolean, awaitsGrant: boolean}
  *   | {kind: "grant", text: string}
  *   | {kind: "prepare", server: string}
- *   | {kind: "look", link: string}
+ *   | {kind: "look", link: string, awaitsGrant: boolean}
  *   | {kind: "kept minutes", number: number}
  *   | {kind: "room", text: string}
  *   | {kind: "media", port: MessagePort}

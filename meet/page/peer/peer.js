@@ -55,9 +55,13 @@ export class Peer {
     this.#worker.onmessage = ({ data }) => this.#take(data);
   }
 
-  /** @param {string} link A message of "visits" answers. */
-  look(link) {
-    this.#tell({ kind: "look", link });
+  /**
+   * A message of "visits" answers, which one of "wants_grant" may precede.
+   * @param {string} link
+   * @param {boolean} awaitsGrant
+   */
+  look(link, awaitsGrant) {
+    this.#tell({ kind: "look", link, awaitsGrant });
   }
 
   /** @param {number} number A message of "kept_minutes" answers. */

@@ -26,7 +26,7 @@ const MOST_UNANSWERED = navigator.userAgent.includes("Firefox") ? 1 : 4;
 /** @type {MessagePort | undefined} */
 let media;
 let firstServer = ""; // its origin
-/** @type {Promise<void>} */
+/** @type {Promise<boolean>} whether the module runs */
 let loading;
 
 /** @param {FromWorker} message */
@@ -113,38 +113,37 @@ async function fetchGroups() {
 function prepare(server) {
   firstServer = server;
   loading = Promise.all([fetchGroups().catch(() => undefined), module.load(new URL("../core.wasm", import.meta.url), imports)])
-    .then(([groups]) => input("prepare", new URL(server).hostname, groups ?? "", Number(groups !== undefined)));
-  loading.catch(() => {}).then(() => tell({ kind: "loaded" }));
+    .then(([groups]) => input("prepare", new URL(server).hostname, groups ?? "", Number(groups !== undefined)))
+    .then(() => true, (error) => (console.error(error), false));
+  loading.then(() => tell({ kind: "loaded" }));
 }
 
-/** @param {{name: string, link: string, token: string, isSomeoneElse: boolean, awaitsGrant: boolean}} visit */
-async function start({ name, link, token, isSomeoneElse, awaitsGrant }) {
-  try {
-    await loading;
-  } catch (error) {
-    console.error(error);
-    return tell({ kind: "failed", why: "The meeting's program could not be loaded, so reload this page." });
-  }
-  input("start", name, link, token, Number(isSomeoneElse), Number(awaitsGrant));
+/**
+ * The page's messages wait for the module, and keep their order.
+ * @param {MessageEvent<ToWorker>} event
+ */
+async function take({ data }) {
+  if (data.kind === "prepare") return prepare(data.server);
+  if (await loading) return obey(data);
+  if (data.kind === "start") tell({ kind: "failed", why: "The meeting's program could not be loaded, so reload this page." });
 }
 
-/** @param {MessageEvent<ToWorker>} event */
-function obey({ data }) {
-  if (data.kind === "prepare") prepare(data.server);
-  if (data.kind === "start") start(data);
+/** @param {ToWorker} data */
+function obey(data) {
+  if (data.kind === "start") input("start", data.name, data.link, data.token, Number(data.isSomeoneElse), Number(data.awaitsGrant));
   if (data.kind === "grant") input("grant", data.text);
-  if (data.kind === "look") loading.then(() => input("look", data.link));
+  if (data.kind === "look") input("look", data.link, Number(data.awaitsGrant));
   if (data.kind === "kept minutes") input("save_kept_minutes", data.number, -new Date().getTimezoneOffset());
   if (data.kind === "room") input("page_message", data.text);
   if (data.kind === "view taken") input("view_taken");
   if (data.kind === "media") (media = data.port).onmessage = (event) => input("media_message", new Uint8Array(event.data));
   if (data.kind === "device") input("device", Number(data.phone), Number(data.hidden));
-  if (data.kind === "online") loading.then(() => input("network_changed"));
+  if (data.kind === "online") input("network_changed");
   if (data.kind === "model") frames.takeModel(data);
   if (data.kind === "closing") input("closing");
   if (data.kind === "offer") input("offer", data.id, data.sdp);
   if (data.kind === "connected" || data.kind === "direct" || data.kind === "failed") input(data.kind, data.id);
 }
 
-onmessage = obey;
+onmessage = take;
 onrtctransform = ({ transformer }) => frames.take(transformer);
