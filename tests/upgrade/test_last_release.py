@@ -86,7 +86,8 @@ def test_this_release_rolls_through_a_call_and_back_until_it_is_finalised(
 
 def is_shut_out(call: TabCall) -> bool:
     """Whether a visitor with the last release is told to upgrade. If it gets in, it leaves."""
-    visitor = add(call, f"late{len(call.peers)}", OLD)
+    call.program = OLD.program
+    visitor = call.add(f"late{len(call.peers)}", listen="0.0.0.0:0")
     wait_until(lambda: not visitor.alive or visitor.state == "connected", "the visitor's fate")
     if visitor.alive:
         visitor.stop()
