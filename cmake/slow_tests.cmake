@@ -12,7 +12,7 @@ set(slow_tests
     "HostLoss.AStallOfAnyLength"
     "Shipped|OutageOfEveryServer"
     "BusyChat"
-    "Random(Copies|Meetings)|DevicesAtRandom|ACappedUplink.DrainsAQueue|DeepQueues|UnheardMembers"
+    "Random(Copies|Meetings|Operator)|DevicesAtRandom|ACappedUplink.DrainsAQueue|DeepQueues|UnheardMembers"
     "SilentCrowd"
     "LongBursts.OnEveryLink"
     "ALargeCall.OfTabs|ALargeGallery|ASharedLink.IsNotOverfilled"

@@ -48,3 +48,8 @@ A moved server's old machine could attest to a partner whose disk had been set b
 | A server moves after it vanished while another was down | At once | Up to eleven minutes |
 
 A new or growing group reports that it serves a few round trips later. Servers of 0.6.0 in a group that is being upgraded still judge their own disks by the old rule.
+
+## The random tests
+
+`RandomOperator.*` plays growth, replacements, backups of any age, moves and restores on three shards that share what a real server's do. It fails at once if one sound partner is enough, or if a new group has no era.
+Fresh seeds found two waits that the operator could not end. A shard that had not stored the first server's first start would not found the group in that start's era. And a backup from the middle of growth took itself for a foreign store after a partner was restored.

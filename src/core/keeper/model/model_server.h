@@ -23,6 +23,7 @@ class ModelServer final : private Storage {
   void lose_power();
   // Sets a stopped server's disk back to what it held at that time. kLongAgo empties it.
   void roll_back_to(Time time);
+  Batch disk() const { return {0, rows_, {heads_.begin(), heads_.end()}, {}, meta_}; }
   void replace_disk(const Batch& whole);
   // While this is set, every write fails.
   void set_disk_failing(bool failing) { failing_ = failing; }

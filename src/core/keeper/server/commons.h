@@ -29,6 +29,7 @@ struct Commons {
   // All journals lie on one disk, so what one shard learns of its age holds for all. See Meta.
   std::array<std::atomic<Run>, kShards> eras{};
   std::array<std::atomic<Run>, kShards> outlived{};
+  std::atomic<Run> own_era = 0;         // the latest that this disk began itself
   std::atomic<bool> found_old = false;  // in this run
   // The release at which the store was last finalised. The operator may still go back to it, so a
   // later release must store and send nothing that this one could not read.

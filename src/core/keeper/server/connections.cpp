@@ -9,6 +9,8 @@ constexpr Duration kCookiePeriod = 10s;
 constexpr Duration kIdleLifetime = 30s;
 constexpr Duration kIdleLifetimeOfPage = 60s;  // see ClientConfig::is_page
 constexpr Duration kWelcomesSavedFor = 20ms;
+constexpr Duration kSupersededAfter = 1s;
+constexpr size_t kMostHeldReplies = 131'072 / kShards;
 constexpr size_t kMostOutsiders = 16'384;
 // Every member of the largest call may be connected, and from two addresses.
 constexpr size_t kMostPerRecord = 1024;
@@ -119,6 +121,7 @@ std::optional<Connections::Heard> Connections::on_enter(const Address& from, con
     shown->receipt.reset();
   }
 
+  drop_abandoned(shown->record, holder, from);
   if (orders_[kOutsider].size() >= kMostOutsiders) drop(orders_[kOutsider].front());
   if (by_record_.count(shown->record) >= kMostPerRecord) {
     const std::vector<Visitor*> present = of(shown->record);
@@ -196,12 +199,22 @@ std::vector<Visitor*> Connections::of(const RecordId& record) {
   return visitors;
 }
 
+// A client whose answers all wait for the disk gives its connection up, and makes another.
+void Connections::drop_abandoned(const RecordId& record, const Holder& holder,
+                                 const Address& from) {
+  if (held_.empty() || context_.now < held_.begin()->second.since + kSupersededAfter) return;
+  for (const Visitor* earlier : of(record)) {
+    if (earlier->holder == holder && earlier->address == from) drop(earlier->id);
+  }
+}
+
 void Connections::drop(ConnectionId id) {
   const auto found = table_.find(id);
   order_of(found->second).erase(found->second.place);
   auto listed = by_record_.lower_bound(found->second.visitor.shown.record);
   while (listed->second != id) ++listed;
   by_record_.erase(listed);
+  for (const Waiting::iterator held : found->second.held) held_.erase(held);
   table_.erase(found);
 }
 
@@ -217,7 +230,17 @@ void Connections::send_after(BatchId batch, ConnectionId to, const Reply& reply)
   batch = std::max(batch, context_.journal.meta_batch());
   const bool overtakes = !held_.empty() && held_.begin()->first <= batch;
   if (batch <= context_.journal.durable_batch() && !overtakes) return send(to, reply);
-  held_.emplace(batch, Held{to, reply, context_.runs, context_.now});
+  const auto found = table_.find(to);
+  if (found == table_.end()) return;
+  std::vector<Waiting::iterator>& own = found->second.held;
+  std::erase_if(own, [&](Waiting::iterator held) {
+    const bool is_superseded =
+        held->first == batch && held->second.since + kSupersededAfter <= context_.now;
+    if (is_superseded) held_.erase(held);
+    return is_superseded;
+  });
+  if (held_.size() >= kMostHeldReplies) return void(++context_.counters.shed);
+  own.push_back(held_.emplace(batch, Held{to, reply, context_.runs, context_.now}));
 }
 
 void Connections::poll(Alarm& alarm) {
@@ -228,6 +251,7 @@ void Connections::poll(Alarm& alarm) {
     // A reply is dropped if one of the runs that it names no longer counts, since the partners have
     // already been told all that was confirmed in that run's name.
     if (held.runs.of == context_.runs.of) send(held.to, held.reply);
+    std::erase(table_.at(held.to).held, held_.begin());
     held_.erase(held_.begin());
   }
   for (const Order& order : orders_) {

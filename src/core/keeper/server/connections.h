@@ -50,7 +50,8 @@ class Connections {
   size_t size() const { return table_.size(); }
 
   void send(ConnectionId to, const Reply& reply);
-  // Holds the reply until that batch is synced.
+  // Holds the reply until that batch is synced. A client repeats what is not answered, so the reply
+  // is dropped if too many wait, or if a much later one of its connection waits for the same batch.
   void send_after(BatchId batch, ConnectionId to, const Reply& reply);
   size_t held_replies() const { return held_.size(); }
   // Must be called when a server's address has changed.
@@ -60,6 +61,13 @@ class Connections {
  private:
   using Order = std::list<ConnectionId>;
   enum Kind : uint8_t { kOutsider, kProgram, kPage, kKinds };  // the last two are admitted
+  struct Held {
+    ConnectionId to{};
+    Reply reply;
+    Runs runs;
+    Time since;
+  };
+  using Waiting = std::multimap<BatchId, Held>;
   struct Connection {
     Visitor visitor;
     Sealer sealer;
@@ -68,12 +76,7 @@ class Connections {
     bool admitted = false;
     Order::iterator place;
     uint64_t serial = 0;  // the highest so far
-  };
-  struct Held {
-    ConnectionId to{};
-    Reply reply;
-    Runs runs;
-    Time since;
+    std::vector<Waiting::iterator> held;
   };
 
   uint64_t cookie_for(const Address& from, const PublicKey& exchange, Time at) const;
@@ -84,6 +87,7 @@ class Connections {
   static Kind kind_of(const Connection& connection);
   Order& order_of(const Connection& connection) { return orders_[kind_of(connection)]; }
   static Time end_of(const Connection& connection);
+  void drop_abandoned(const RecordId& record, const Holder& holder, const Address& from);
   void drop(ConnectionId id);
 
   ServerContext& context_;
@@ -95,7 +99,7 @@ class Connections {
       0, SeededHash<ConnectionId>(context_.seed)};
   std::multimap<RecordId, ConnectionId> by_record_;
   std::array<Order, kKinds> orders_;  // the longest silent first
-  std::multimap<BatchId, Held> held_;
+  Waiting held_;
   RateLimit welcomes_;  // limits the welcomes of clients that can wait
   uint64_t sealed_ = 0;
   Request request_;  // the last one heard

@@ -22,9 +22,10 @@ struct ServerContext {
   void take_era(Run later) {
     Meta& meta = journal.commit_meta();
     meta.era = later;
-    if (meta.distrusted) return;
-    ++counters.times_forgotten;
-    meta.distrusted = !is_lone() && !meta.holds_all();
+    if (!meta.distrusted) ++counters.times_forgotten;
+    if (is_lone() || meta.holds_all()) return;
+    meta.distrusted = true;
+    meta.began_alone = false;
   }
   // The other shards follow, since they lie on the same disk.
   void distrust_disk() {

@@ -113,9 +113,8 @@ void Partner::on_datagram(const Address& from, const Header& header, ByteView da
   if (message.era > context_.era() && !message.posture.is_copy) {
     if (message.posture.began_alone && !context_.journal.meta().distrusted) return;
     // What this disk held in its own era says nothing of a later one.
-    const bool held_all = context_.journal.meta().holds_all();
+    if (context_.journal.meta().holds_all()) context_.distrust_disk();
     context_.take_era(message.era);
-    if (held_all) context_.distrust_disk();
   }
   if (const auto* follow = std::get_if<Follow>(&message.body))
     compare_clocks(follow->uptime, link_.written_after(message));

@@ -17,8 +17,7 @@ namespace {
 constexpr Duration kSaveCalendarEvery = 1h;
 constexpr RowId kRowsUnderWay = 512;
 // While the disk is this far behind, requests are dropped. Clients send them again.
-constexpr size_t kMostUnwrittenBytes = 16'000'000;
-constexpr size_t kMostHeldReplies = 65'536;
+constexpr size_t kMostUnwrittenBytes = 64'000'000 / kShards;
 
 // Nobody answers in a group whose first server has yet to meet both partners, so that server may
 // still go back to being alone.
@@ -223,7 +222,10 @@ class Server::Parts {
   void share_with_other_shards() {
     Commons& commons = *context.commons;
     const Meta& meta = journal.meta();
-    if (auto& era = commons.eras[context.shard]; era != meta.era) era = meta.era;
+    if (auto& era = commons.eras[context.shard]; era != meta.era) {
+      if (journal.lists_run(meta.era)) commons.own_era = meta.era;
+      era = meta.era;
+    }
     if (auto& era = commons.outlived[context.shard]; era != meta.outlived) era = meta.outlived;
     if (auto& records = commons.records[context.shard]; records != meta.records)
       records = meta.records;
@@ -242,9 +244,7 @@ class Server::Parts {
   // Under overload, requests to create a call or to read one from its start wait. A call that is
   // under way needs neither.
   bool must_wait(const Visitor& visitor, const Request& request) {
-    if (journal.unwritten_bytes() > kMostUnwrittenBytes ||
-        connections.held_replies() > kMostHeldReplies)
-      return true;
+    if (journal.unwritten_bytes() > kMostUnwrittenBytes) return true;
     if (const auto* read = std::get_if<Read>(&request.body)) {
       return (context.is_behind && read->after == 0 && !read->from) ||
              !quotas.take_read(visitor.source);
@@ -579,7 +579,7 @@ void Counters::add(const Counters& other) {
         &Counters::pages_read,    &Counters::pages_copied,   &Counters::denied,
         &Counters::refused_calls, &Counters::refused_tokens, &Counters::shed,
         &Counters::shed_writes,   &Counters::records,        &Counters::loaded_records,
-        &Counters::connections,   &Counters::journal_bytes}) {
+        &Counters::connections,   &Counters::held_replies,   &Counters::journal_bytes}) {
     this->*counter += other.*counter;
   }
   of_other_versions += other.of_other_versions;
@@ -593,6 +593,7 @@ Counters Server::counters() const {
   counters.records = meta.records;
   counters.loaded_records = parts_->context.records.loaded();
   counters.connections = parts_->connections.size();
+  counters.held_replies = parts_->connections.held_replies();
   counters.journal_bytes = meta.bytes;
   return counters;
 }

@@ -100,6 +100,7 @@ struct Counters {
   uint64_t records = 0;
   uint64_t loaded_records = 0;
   uint64_t connections = 0;
+  uint64_t held_replies = 0;  // that wait for the disk
   uint64_t journal_bytes = 0;
 
   // Adds another shard's counters.

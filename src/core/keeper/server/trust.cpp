@@ -67,7 +67,7 @@ void Trust::found_group() {
   };
   if (context_.config.server != 0 || !journal.meta().distrusted || is_copy() || !is_caught_up() ||
       journal.meta().records > 0 || !std::ranges::all_of(partners_, is_empty) ||
-      (context_.era() != 0 && !journal.lists_run(context_.era())))
+      (context_.era() != 0 && context_.era() != context_.commons->own_era))
     return;
   Meta& meta = journal.commit_meta();
   if (meta.era == 0) meta.era = journal.run();
