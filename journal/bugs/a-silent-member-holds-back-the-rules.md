@@ -8,6 +8,6 @@
 
 **Fix.** It waits for a silent person or service for six hours. It does not wait for one that is known to have the new rules, which a join records once the servers are finalised.
 
-**Tests.** `RaisedRules`.
+**Tests.** `RaisedRules`, and `Listed.AsOnlySilentIsAServiceThatWasDropped`.
 
 **Cost.** A program of the earlier release that comes back after more than six hours is told to upgrade.

@@ -8,6 +8,6 @@
 
 **Fix.** Only a member on the roster holds the floor. No index depends on it, so that holds under either rules. The two orders are refused by their author, and under the latest rules by the ledger. A stand-in obeys another's `mute_all`.
 
-**Tests.** `Floor`, three stories under both rules, and `MuteAll.OfTheOwnerSilencesAStandIn`.
+**Tests.** `Floor`, three stories under both rules, and `test_the_owners_mute_all_reaches_a_stand_in`.
 
 **Cost.** A speaker who is dropped for 30 s must be given the floor again.

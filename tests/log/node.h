@@ -115,6 +115,7 @@ class Node final : private Driver, private Transport {
   bool has_unlogged_bans() const override { return !told.banned.empty(); }
   void replace_secret(const Secret&) override {}
   Signature sign(ByteView bytes) const override;
+  MemberId id_of(const PublicKey& key) const override { return cheap_suite().member_id(key); }
   bool verify(const PublicKey& key, ByteView bytes, const Signature& signature) const override;
 
   Call& call_;

@@ -65,6 +65,7 @@ class Recorder final : public Driver, public Transport {
   bool has_unlogged_bans() const override { return false; }
   void replace_secret(const Secret&) override {}
   Signature sign(ByteView) const override { return {}; }
+  MemberId id_of(const PublicKey& key) const override { return cheap_suite().member_id(key); }
   bool verify(const PublicKey&, ByteView, const Signature&) const override { return false; }
 
   Context context{.driver = *this, .now = kStart, .random = Random(1)};

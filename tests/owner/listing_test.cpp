@@ -11,6 +11,7 @@ namespace lanternhall::control {
 namespace {
 
 struct Signatures final : Verifier {
+  MemberId id_of(const PublicKey& key) const override { return cheap_suite().member_id(key); }
   bool verify(const PublicKey& key, ByteView bytes, const Signature& signature) const override {
     return cheap_suite().verify(key, bytes, signature);
   }
@@ -133,6 +134,8 @@ TEST_P(Listed, AlikeInTheLedgerItsSnapshotAndBothListsOfTheKeeperAfterEveryEntry
       const uint64_t choice = random.below(10);
       if (choice < 4) join(who, account, random.chance(0.3));
       for (size_t each = 1; choice >= 4 && choice < 8 && each <= kDevices; ++each) {
+        if (const Device* known = ledger.device(id_of(each)); known && random.chance(0.2))
+          apply({.kind = kGoodbye, .author = {id_of(each), known->boot}});
         if (random.chance(0.7)) depart(each, choice < 6 ? kLeave : kExpire);
       }
       if (choice >= 8) order(kOrders[random.below(kOrders.size())], who);
@@ -156,6 +159,40 @@ TEST_P(Listed, AlikeInTheLedgerItsSnapshotAndBothListsOfTheKeeperAfterEveryEntry
       }
     }
   });
+}
+
+TEST_P(Listed, AsLapsedIsAGuestWhoClosedItsTabBeforeANewInvite) {
+  ASSERT_EQ(join(1), Verdict::kAccepted);
+  apply({.kind = EntryKind::kGoodbye, .author = {id_of(1), ledger.device(id_of(1))->boot}});
+  depart(1, EntryKind::kExpire);
+  Ledger restored(signatures_);
+  ASSERT_TRUE(restored.restore(ledger.snapshot(1)));
+  ledger = restored;
+  ASSERT_EQ(order(EntryKind::kReplaceInvite, 0), Verdict::kAccepted);
+  EXPECT_TRUE(ledger.has_lapsed(id_of(1)));
+  EXPECT_EQ(listed_in(list, id_of(1)), Listing::kLapsed);
+}
+
+TEST_P(Listed, AsOnlySilentIsAServiceThatWasDropped) {
+  Entry service{
+      .kind = EntryKind::kJoin, .author = {id_of(1)}, .name = "bot", .key = key_of(1).key};
+  service.is_service = true;
+  ASSERT_EQ(apply(service), Verdict::kAccepted);
+  depart(1, EntryKind::kExpire);
+  Ledger restored(signatures_);
+  ASSERT_TRUE(restored.restore(ledger.snapshot(1)));
+  EXPECT_TRUE(restored.is_only_silent(*restored.device(id_of(1))));
+}
+
+TEST_P(Listed, ModeratorsKeepTheirWarrantsThroughAnyNumberOfOthersChangesOfRole) {
+  ASSERT_EQ(join(1), Verdict::kAccepted);
+  ASSERT_EQ(join(2), Verdict::kAccepted);
+  ASSERT_EQ(order(EntryKind::kPromote, 1), Verdict::kAccepted);
+  for (int round = 0; round < 520; ++round) {
+    ASSERT_EQ(order(EntryKind::kPromote, 2), Verdict::kAccepted);
+    ASSERT_EQ(order(EntryKind::kDemote, 2), Verdict::kAccepted);
+  }
+  EXPECT_EQ(promotions_of(id_of(1), ledger, cheap_suite()).size(), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Rules, Listed, testing::Values(Rules::kThird, Rules::kFourth));

@@ -254,6 +254,26 @@ TEST_P(People, AHostsSlowClockUndoesNoDemotion) {
   EXPECT_FALSE(returns_as_moderator("mo"));
 }
 
+TEST_P(People, OneWithoutAGrantIsToldSoAndDoesNotStayInTheLobby) {
+  ASSERT_EQ(ask("ada", kDoor, "lobby"), "");
+  call.arrive("eve");
+  EXPECT_THAT(why_kept_out("eve"), HasSubstr("needs a grant"));
+  call.run_for(2s);
+  EXPECT_THAT(call.peer("ada").meeting().waiting, IsEmpty());
+}
+
+TEST_P(People, AnAdmissionIsUsedUpByARefusal) {
+  ASSERT_EQ(ask("ada", kDoor, "lobby"), "");
+  call.arrive("phone");
+  ASSERT_TRUE(call.run_until([&] { return !call.peer("ada").meeting().waiting.empty(); }));
+  ASSERT_EQ(ask("ada", kAdmit, "phone"), "");
+  EXPECT_THAT(why_kept_out("phone"), HasSubstr("another device"));
+  ASSERT_EQ(ask("ada", kDoor, "locked"), "");
+  leave("laptop");
+  call.restart("phone");
+  EXPECT_THAT(why_kept_out("phone"), HasSubstr("locked"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Rules, People, testing::Bool());
 
 using PeopleUnderLatestRules = People;

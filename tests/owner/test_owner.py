@@ -148,23 +148,33 @@ def test_the_owner_reopens_a_call_after_a_restore(call: Call, backend: Backend) 
     connected(sign_in(call, backend, "bo", "u2"))
 
 
-def test_an_owner_who_has_never_joined_is_not_told_that_her_key_is_wrong(call: Call) -> None:
+@pytest.mark.parametrize("is_empty", [False, True], ids=["meeting", "empty"])
+def test_an_owner_who_has_never_joined_passes_any_door(call: Call, is_empty: bool) -> None:
     key = call.folder / "owner.key"
     founder = connected(call.add(owner=key))
-    founder.request("door", to="lobby").acked()
+    assert "the name is kept" in why_stopped(call.add("(owner)"))
+    founder.request("replace_invite").acked()
+    founder.request("door", to="locked").acked()
+    if is_empty:
+        founder.stop()
+        founder.run.process.wait()
 
-    def order(*words: str) -> tuple[int, str]:
-        return run("order", *words, "--owner", key, "--invite", call.invite, network=call.network)
+    assert run("order", "door", "open", "--owner", key, "--invite", call.invite,
+               network=call.network) == (0, "")
 
-    assert "has never been in the call" in order("end")[1]
 
-    founder.request("door", to="open").acked()
-    founder.run.process.kill()
+def test_an_owner_who_has_never_joined_reopens_from_a_backup(call: Call) -> None:
+    key = call.folder / "owner.key"
+    connected(call.add(owner=key)).run.process.kill()
     call.rendezvous.kill()
     [folder] = [file.parent for file in call.folder.rglob("keeper.db")]
     assert run("rendezvous", "--listen=127.0.0.1:0", "--state-dir", folder, "--restore")[0] == 0
     call.rendezvous.launch()
-    assert "no join of the owner" in order("reopen", "force")[1]
+
+    assert run("order", "reopen", "force", "--owner", key, "--invite", call.invite,
+               network=call.network) == (0, "")
+
+    connected(call.add())
 
 
 def test_a_service_resumes_after_an_index_and_marks_where_live_begins(call: Call) -> None:

@@ -111,3 +111,45 @@ def test_an_archiver_on_a_new_machine_is_told_what_it_does_not_get(call: Call,
             for index in range(event.get("first") or event["index"],
                                (event.get("last") or event["index"]) + 1)]
     assert told == list(range(last + 1, told[-1] + 1))
+
+
+def test_an_unmute_by_account_frees_nobody_of_that_name(call: Call, backend: Backend) -> None:
+    enter(call, backend, "samantha", "sam", "Samantha")
+    sam = enter(call, backend, "sam", "sam2", "sam")
+    for account in "sam", "sam2":
+        assert backend.order("mute", "--account", account) == (0, "")
+    leave(sam)
+
+    assert backend.order("unmute", "--account", "sam") == (0, "")
+
+    members = enter(call, backend, "sam", "sam2", "sam").stats()["members"]
+    assert {one["name"]: one["muted"] for one in members} == {"Samantha": False, "sam": True}
+
+
+def test_a_promotion_in_her_absence_gives_nobody_a_present_members_name(call: Call,
+                                                                        backend: Backend) -> None:
+    leave(enter(call, backend, "first", "u1", "Bo"))
+    enter(call, backend, "second", "u2", "bo")
+    assert backend.order("promote", "--account", "u1") == (0, "")
+
+    assert start(call, backend, "first", "u1", "Bo").run.process.wait(30) == 1
+
+
+def test_a_meeting_ends_when_its_last_person_comes_back_as_a_service(call: Call,
+                                                                     backend: Backend) -> None:
+    bot = enter(call, backend, "bot", "bot", "Bot")
+    bot.request("chat", text="of the old meeting").acked()
+    bot.kill()
+    enter(call, backend, "bot", "bot", "Bot", "--service")
+
+    assert enter(call, backend, "eve", "u9", "Eve").events("applied", kind="chat") == []
+
+
+def test_the_owners_mute_all_reaches_a_stand_in(call: Call, backend: Backend) -> None:
+    bo = enter(call, backend, "bo", "u2", "Bo")
+    bo.wait_for("moderators", names=["Bo"])
+    bo.request("devices", microphone=True).acked()
+
+    assert backend.order("mute_all") == (0, "")
+
+    wait_until(lambda: not bo.run.latest["devices"]["microphone"], "the microphone to go off")

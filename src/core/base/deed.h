@@ -4,6 +4,9 @@
 
 namespace lanternhall {
 
+// The name under which a backend joins to give an order. Nobody but the owner may take it.
+inline constexpr const char* kOwnersName = "(owner)";
+
 // Names a call's owner and its founder. Both are moderators from the start, and every other
 // moderator's right leads back to one of them. Calls from before release 0.6 have no deed.
 struct Deed {

@@ -70,7 +70,11 @@ void Doorstep::follow_keepers_door() {
       replica_.whole_ledger().device(replica_.id())) {
     return;
   }
-  if (status == keeper::AccessStatus::kMustWait) {
+  if (status == keeper::AccessStatus::kMustWait && client->view().demands_grants &&
+      replica_.context.config.grant.empty()) {
+    // It would only hold a name in the lobby, which may be that of someone who has a grant.
+    exit_.stop(Verdict::kNeedsGrant);
+  } else if (status == keeper::AccessStatus::kMustWait) {
     on_told_to_wait();
   } else if (status == keeper::AccessStatus::kShutOut && client->view().link_was_replaced &&
              guests_.table().has_waited) {

@@ -9,6 +9,7 @@ namespace {
 
 // A ledger and a store need a verifier and a driver, although a replay only reads.
 struct Offline final : Verifier, Driver {
+  MemberId id_of(const PublicKey& key) const override { return real_suite().member_id(key); }
   bool verify(const PublicKey& key, ByteView bytes, const Signature& signature) const override {
     return real_suite().verify(key, bytes, signature);
   }

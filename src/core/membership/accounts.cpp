@@ -210,8 +210,8 @@ Bytes Ledger::encode_absences() const {
     const bool has_gone = rules_ < Rules::kFourth ? each.presence == Presence::kExpired
                                                   : each.presence != Presence::kPresent;
     if (has_gone || each.kicked_ms != 0 || each.is_barred || each.known_rules > rules_) {
-      Encoder{out}(place, each.gone_at, owes_goodbye(id) ? each.gone_ms : 0, each.kicked_ms,
-                   each.is_barred, each.known_rules);
+      Encoder{out}(place, each.gone_at, is_only_silent(each) ? each.gone_ms : 0, each.kicked_ms,
+                   each.is_barred, each.said_goodbye, each.known_rules);
     }
     ++place;
   }
@@ -229,7 +229,8 @@ bool Ledger::restore_absences(ByteView bytes) {
     const uint64_t place = in.varint();
     if (place >= all.size()) return false;
     Device& each = *all[place];
-    Decoder{in}(each.gone_at, each.gone_ms, each.kicked_ms, each.is_barred, each.known_rules);
+    Decoder{in}(each.gone_at, each.gone_ms, each.kicked_ms, each.is_barred, each.said_goodbye,
+                each.known_rules);
   }
   return in.ok();
 }

@@ -246,6 +246,7 @@ const Device* Ledger::named_by(const Entry& order) const {
 
 bool Ledger::is_owed_invite(MemberId member) const {
   const Device* found = device(member);
+  if (is_owner(member)) return true;
   return found && !found->is_shut_out() &&
          (!found->is_former_guest() || present_at_replacement_.contains(member));
 }
@@ -258,10 +259,12 @@ bool Ledger::has_lapsed(MemberId member) const {
 
 bool Ledger::is_stranger(MemberId member) const {
   const Device* found = device(member);
-  return !found || found->is_barred || has_lapsed(member);
+  return !is_owner(member) && (!found || found->is_barred || has_lapsed(member));
 }
 
-bool Ledger::may_read(MemberId member) const { return !is_stranger(member) && !is_kicked(member); }
+bool Ledger::may_read(MemberId member) const {
+  return device(member) && !is_stranger(member) && !is_kicked(member);
+}
 
 Position Ledger::left_to_keeper(MemberId member) const {
   const Device* found = device(member);
@@ -436,6 +439,7 @@ Outcome Ledger::apply_undated(const Entry& entry) {
       !expired.member.is_service)
     owe_goodbye_.insert(expired.member.id);
   expired.gone_ms = entry.time_ms;
+  expired.said_goodbye = has_said_goodbye(expired.member.id);
   remove(expired, Presence::kExpired);
   return {Verdict::kAccepted, expired.member.id, next_event(EventKind::kLeave, expired)};
 }
@@ -443,6 +447,7 @@ Outcome Ledger::apply_undated(const Entry& entry) {
 void Ledger::apply_council(const Entry& entry) {
   const CouncilPolicy in_force = applied_ == 1 ? entry.seating.policy : policy();
   if (applied_ == 1) std::tie(deed_, call_) = std::tie(entry.deed, entry.call);
+  if (applied_ == 1 && deed_) named_owner_ = verifier_->id_of(deed_->owner);
   if (proceedings_.first_index > last_index_) proceedings_.first_index += entry.skipped_indexes;
   last_index_ += entry.skipped_indexes;
   summary_.council_position = applied_;
@@ -638,13 +643,24 @@ Outcome Ledger::apply_request(const Entry& request) {
   return verdict == Verdict::kAccepted ? carry_out(request) : Outcome{verdict};
 }
 
+void Ledger::note_warrant(const Entry& order, const Device& author) {
+  const bool changes_role = order.kind == EntryKind::kKick || order.kind == EntryKind::kPromote;
+  warrants_.note(order, author.key, changes_role && target_of(order)->member.appointed());
+  if (!warrants_.is_full()) return;
+  std::set<MemberId> moderators;
+  for (const auto& [id, device] : devices_) {
+    if (device.is_appointed()) moderators.insert(id);
+  }
+  if (order.kind == EntryKind::kPromote) moderators.insert(target_of(order)->member.id);
+  warrants_.make_room(std::move(moderators), *verifier_);
+}
+
 Outcome Ledger::carry_out(const Entry& request) {
   Device& author = devices_[request.author.member];
   Outcome outcome;
   orders_await_people_ |= traits_of(request.kind).lasts == Lasts::kAsLimitsDo &&
                           author.member.is_service && !roster_.has_people();
-  const bool changes_role = request.kind == EntryKind::kKick || request.kind == EntryKind::kPromote;
-  warrants_.note(request, author.key, changes_role && target_of(request)->member.appointed());
+  note_warrant(request, author);
   if (request.kind >= EntryKind::kPost && request.kind != EntryKind::kDemote) {
     outcome.event = is_of_vote(request.kind) ? apply_voting(request, author)
                                              : apply_to_meeting(request, author);
@@ -698,7 +714,8 @@ Outcome Ledger::carry_out(const Entry& request) {
   }
   if (outcome.event) {
     if (is_order(request.kind)) {
-      const bool passed_on = lost_their_names_.contains(subject.member.id);
+      const bool passed_on =
+          lost_their_names_.contains(subject.member.id) && !request.names_account;
       outcome.event->target = passed_on ? request.name : std::string_view(subject.member.name);
       outcome.event->subject = subject.member.id;
       outcome.event->target_account = subject.member.account;
@@ -743,7 +760,10 @@ void Ledger::unmute_namesakes(const Entry& order, const Device& author) {
   for (auto& [id, device] : devices_) {
     if (!device.member.muted || device.presence == Presence::kPresent) continue;
     const bool listed = order.targets.contains(id) || order.unseen.contains(id);
-    if (!listed && device.member.name != order.name) continue;
+    // Earlier rules take an account for a name too.
+    const bool has_name =
+        device.member.name == order.name && (!order.names_account || rules_ < Rules::kFourth);
+    if (!listed && !has_name) continue;
     if (author.member.stand_in && device.member.chairs()) continue;
     device.member.muted = false;
     publish(device);
@@ -985,6 +1005,7 @@ void Ledger::read_extensions(Reader& in) {
     if (device.member.relay_only) publish(device);
   }
   title_ = title;
+  if (deed_) named_owner_ = verifier_->id_of(deed_->owner);
   if (!vote.empty()) vote_ = voting::Vote::decode(vote);
   if (!restore_absences(absences) || !restore_grants(grants) || vote.empty() == vote_.has_value())
     in.fail();

@@ -167,6 +167,12 @@ class Ledger {
   // The member went silent, or was removed at the end of a meeting, without saying goodbye. The
   // orders of that time still stand.
   bool owes_goodbye(MemberId member) const { return owe_goodbye_.contains(member); }
+  // The same for a service too, which owes no goodbye because no order waits for it.
+  bool is_only_silent(const Device& device) const {
+    return owes_goodbye(device.member.id) ||
+           (device.member.is_service && device.presence == Presence::kExpired &&
+            !device.is_former_guest() && device.gone_ms != 0);
+  }
   bool is_owed_goodbyes() const { return !owe_goodbye_.empty(); }
   // Mutes and limits stand only for the sake of such people, since nobody but services is here.
   bool keeps_orders_for_the_absent() const {
@@ -203,6 +209,8 @@ class Ledger {
   const std::optional<Deed>& deed() const { return deed_; }
   // Nobody until the owner has joined.
   MemberId owner() const { return owner_; }
+  // This holds from the first entry on.
+  bool is_owner(MemberId member) const { return member != kNobody && member == named_owner_; }
   const std::optional<CallId>& call() const { return call_; }
   bool demands_grants() const { return demands_grants_; }
   // The call demands grants, so a kicked person cannot return under a new identity, and strangers
@@ -352,6 +360,7 @@ class Ledger {
   const Device* author_of(const Entry& request) const;
   Outcome apply_request(const Entry& request);
   Outcome apply_order(const Entry& order);
+  void note_warrant(const Entry& order, const Device& author);
   Outcome carry_out(const Entry& request);
   Bytes keys_of_absent_moderators() const;
   bool restore_keys_of_absent_moderators(ByteView bytes);
@@ -408,6 +417,7 @@ class Ledger {
   RecentOrders recent_orders_;
   std::optional<Deed> deed_;
   MemberId owner_ = kNobody;
+  MemberId named_owner_ = kNobody;  // by the deed
   std::optional<CallId> call_;
   bool demands_grants_ = false;
   bool orders_await_people_ = false;  // a service gave orders while no person was present

@@ -6,6 +6,7 @@ namespace lanternhall::control {
 namespace {
 
 struct TrustingVerifier final : Verifier {
+  MemberId id_of(const PublicKey& /*key*/) const override { return kNobody; }
   bool verify(const PublicKey& /*key*/, ByteView /*bytes*/,
               const Signature& /*signature*/) const override {
     return true;

@@ -30,6 +30,7 @@ struct Device {
   uint64_t kicked_ms = 0;  // when its account was last kicked, by the servers' date
   // Its account was banned on another device. It may read nothing until it has joined again.
   bool is_barred = false;
+  bool said_goodbye = false;          // before it was last dropped, as a closing tab does
   Rules known_rules = Rules::kFirst;  // see Entry
 
   static void fields(auto& self, auto& codec) {
@@ -47,8 +48,8 @@ struct Device {
   // It is a guest that has said goodbye, or whose account has moved on. Anyone else who is not
   // kicked may be back at any moment.
   bool is_former_guest() const {
-    return !member.appointed() &&
-           (presence == Presence::kLeft || (presence == Presence::kExpired && is_retired));
+    return !member.appointed() && (presence == Presence::kLeft || (presence == Presence::kExpired &&
+                                                                   (said_goodbye || is_retired)));
   }
 };
 

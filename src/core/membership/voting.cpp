@@ -5,7 +5,7 @@
 namespace lanternhall::control {
 
 bool Ledger::may_vote(const Member& member) const {
-  return vote_ && vote_->is_open &&
+  return vote_ && vote_->is_open && (!member.is_service || rules_ < Rules::kFourth) &&
          vote_->yet_to_vote.contains(voting::Vote::voter(member.id, member.account));
 }
 

@@ -19,8 +19,28 @@ void Warrants::note(const Entry& order, const PublicKey& author, bool is_of_mode
   // only the last of each kind matters.
   if (target == kNobody)
     std::erase_if(all_, [&](const Warrant& earlier) { return earlier.kind == order.kind; });
-  if (all_.size() == kMostWarrants) all_.erase(all_.begin());
   all_.push_back({order.kind, target, order.setting, author, *order.consent});
+}
+
+bool Warrants::is_full() const { return all_.size() > kMostWarrants; }
+
+void Warrants::make_room(std::set<MemberId> moderators, const Verifier& verifier) {
+  // Whoever signed a promotion was promoted earlier still.
+  for (auto order = all_.rbegin(); order != all_.rend(); ++order) {
+    if (order->kind == EntryKind::kPromote && moderators.contains(order->target))
+      moderators.insert(verifier.id_of(order->author));
+  }
+  auto spare = std::ranges::find_if(all_, [&](const Warrant& order) {
+    return order.target != kNobody && !moderators.contains(order.target);
+  });
+  // If all are about such members, each keeps its first promotion, which gives its seniority.
+  if (spare == all_.end()) {
+    spare = std::ranges::find_if(all_, [&](const Warrant& order) {
+      return order.target != kNobody &&
+             (order.kind != EntryKind::kPromote || moderators.erase(order.target) == 0);
+    });
+  }
+  all_.erase(spare != all_.end() ? spare : all_.begin());
 }
 
 void Warrants::write(Writer& out) const {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <set>
 #include <span>
 #include <vector>
 
+#include "core/link/verifier.h"
 #include "core/log/store/entry.h"
 
 namespace lanternhall::control {
@@ -27,6 +29,9 @@ class Warrants {
  public:
   // Call this just before an order is carried out. `is_of_moderator` says that its target is one.
   void note(const Entry& order, const PublicKey& author, bool is_of_moderator);
+  bool is_full() const;
+  // Drops the oldest order on which the rights of none of those moderators rest.
+  void make_room(std::set<MemberId> moderators, const Verifier& verifier);
   std::span<const Warrant> all() const { return all_; }
 
   void write(Writer& out) const;

@@ -71,6 +71,9 @@ class Links final : public Transport {
   bool has_unlogged_bans() const override { return directory_.has_unlogged_bans(); }
   void replace_secret(const Secret& call_secret) override;
   Signature sign(ByteView bytes) const override;
+  MemberId id_of(const PublicKey& key) const override {
+    return context_.config.suite->member_id(key);
+  }
   bool verify(const PublicKey& key, ByteView bytes, const Signature& signature) const override;
 
  private:

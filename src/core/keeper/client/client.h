@@ -79,6 +79,7 @@ inline constexpr Duration kConfirmedWithin = kHostsTurn + 300ms;
 struct View {
   AccessStatus status = AccessStatus::kUnknown;
   bool link_was_replaced = false;  // see Report
+  bool demands_grants = false;     // see Report. A quorum says so
   std::optional<PublicKey> keeper;
   size_t servers = 0;         // of that keeper: 1 or 3, or 0 until one answers
   bool other_keeper = false;  // a server answers with another key

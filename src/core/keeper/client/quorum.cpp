@@ -283,6 +283,12 @@ void Quorum::review(bool settles, Alarm& alarm) {
   view_.link_was_replaced = std::ranges::any_of(members_, [](const Connection* member) {
     return member->report() && member->report()->link_was_replaced;
   });
+  view_.demands_grants = std::cmp_greater_equal(
+      std::ranges::count_if(members_,
+                            [](const Connection* member) {
+                              return member->report() && member->report()->demands_grants;
+                            }),
+      needed());
   review_log();
 }
 

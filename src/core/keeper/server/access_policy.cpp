@@ -142,6 +142,8 @@ void AccessPolicy::report(Visitor& visitor, const Record* record, uint64_t seria
   report.is_behind = context_.is_behind || context_.losses.is_link_full(context_.now);
   report.link_was_replaced = record && report.status == AccessStatus::kShutOut &&
                              record->access().key_for(visitor.shown).has_value();
+  report.demands_grants =
+      report.status == AccessStatus::kMustWait && record->access().demands_grants;
   report.uptime = context_.now - context_.started;
   if (report.status == AccessStatus::kNoRecord || report.status == AccessStatus::kForgotten)
     report.last_host = context_.host_watch.last_host(visitor.shown.record, context_.now);

@@ -268,8 +268,9 @@ struct Report {
   // Set for a client that is shut out if its link once was the call's, and is not merely newer than
   // this log.
   bool link_was_replaced = false;
-  Release finalised;     // see Commons
-  uint32_t held_ms = 0;  // while it waited for the disk
+  bool demands_grants = false;  // said only to a client that must wait at the door
+  Release finalised;            // see Commons
+  uint32_t held_ms = 0;         // while it waited for the disk
   std::optional<LastHost> last_host;
 
   static void fields(auto& self, auto& codec) {
@@ -284,7 +285,7 @@ struct Report {
     if (self.status == AccessStatus::kShutOut) codec(self.link_was_replaced);
     codec.trailing_extensions(extension<72>(self.last_host), extension<80>(self.finalised),
                               extension<90>(self.minutes_ahead), extension<115>(self.held_ms),
-                              extension<140>(self.date_ms));
+                              extension<140>(self.date_ms), extension<141>(self.demands_grants));
     codec.require(self.date_ms < uint64_t{1} << 50);
   }
 };

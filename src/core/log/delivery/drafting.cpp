@@ -88,10 +88,15 @@ std::optional<Verdict> aim_at_visitor(Entry& order, const Request& request, cons
 }
 
 void aim_at_account(Entry& order, std::string_view account, const Ledger& ledger) {
+  const Device& device = *ledger.device_of(account);
   order.targets = {};
-  order.targets.push_back(ledger.device_of(account)->member.id);
-  order.name = account;
-  order.names_account = true;
+  order.targets.push_back(device.member.id);
+  // Under the rules of release 0.6.0, an unmute also frees whoever is away and has its text as
+  // their name.
+  const auto is_named_so = [&](const auto& each) { return each.second.member.name == account; };
+  order.names_account = order.kind != EntryKind::kUnmute || ledger.rules() >= Rules::kFourth ||
+                        std::ranges::none_of(ledger.devices(), is_named_so);
+  order.name = order.names_account ? account : std::string_view(device.member.name);
   order.follows_name = false;
 }
 

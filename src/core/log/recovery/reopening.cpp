@@ -176,9 +176,7 @@ std::optional<Reopening::Step> Reopening::read_backup(Gathering& gathering, Alar
   const bool is_empty = replica_.store.last() == 0;
   if (const Ledger ledger = is_empty ? replica_.ledger_of_reading() : Ledger(replica_.transport);
       is_empty && !moderates(replica_.id(), ledger)) {
-    const bool owns = ledger.deed() && ledger.deed()->owner == replica_.transport.self().key;
-    return give_up(owns ? "the backup has no join of the owner, so a moderator must reopen it"
-                        : explain(Verdict::kNotModerator).text);
+    return give_up(explain(Verdict::kNotModerator).text);
   }
   is_reading_backup_ = false;
   backup_end_ = client.view().end;

@@ -311,7 +311,7 @@ bool is_unbanned(MemberId member, const Warrant& order, const Ledger& ledger,
 
 bool moderates(MemberId member, const Ledger& ledger) {
   const Device* device = ledger.device(member);
-  return device && device->is_appointed();
+  return ledger.is_owner(member) || (device && device->is_appointed());
 }
 
 Bytes keeper_approval_text(const PublicKey& keeper, const PeerConfig& config) {

@@ -51,7 +51,7 @@ std::vector<keeper::Change> warrants_of(const Ledger& ledger, const CipherSuite&
 std::optional<keeper::Authority> authority_of(MemberId member, const Ledger& ledger,
                                               const PeerConfig& config);
 
-// Whether the member is an appointed moderator, and not just a stand-in.
+// Whether the member is the owner or an appointed moderator, and not just a stand-in.
 bool moderates(MemberId member, const Ledger& ledger);
 // A guest stands in once the moderators have been missed for longer than a page takes to reload.
 inline constexpr Duration kStandInAfter = 10s;

@@ -124,16 +124,21 @@ const Member* Doorkeeper::rival_of(const Ledger& ledger, const Entry& join) cons
 
 Verdict Doorkeeper::judge_name(const Ledger& ledger, const Entry& join) const {
   const Device* own = ledger.device(join.author.member);
-  if (own && holds_name(ledger, *own) && own->member.name == join.name) return Verdict::kAccepted;
-  if (look_alike_(join.name, "")) return Verdict::kBadName;
+  const bool has_it = own && holds_name(ledger, *own) && own->member.name == join.name;
+  // One that was promoted while it was away may have lost its name before that.
+  if (has_it && (own->presence == Presence::kPresent || replica_.has_seat(own->member.id)))
+    return Verdict::kAccepted;
+  if (!has_it && look_alike_(join.name, "")) return Verdict::kBadName;
   const auto is_alike = [&](std::string_view name) { return look_alike_(name, join.name); };
   for (const Member& member : ledger.roster().members()) {
     if (member.id != join.author.member && is_alike(member.name)) return Verdict::kNameTaken;
   }
+  if (has_it || is_owners(ledger, join)) return Verdict::kAccepted;
+  if (ledger.deed() && is_alike(kOwnersName)) return Verdict::kNameKept;
   // In a stored log, a name may have passed on from a member that was only away.
   const Device* last = ledger.last_holder(is_alike).device;
   if (!last || last == own || !holds_name(ledger, *last) || !is_alike(last->member.name) ||
-      is_same_account(*last, join) || is_owners(ledger, join))
+      is_same_account(*last, join))
     return Verdict::kAccepted;
   return ledger.person_of(*last).is_promoted() ? Verdict::kNameKept : Verdict::kNameTaken;
 }

@@ -22,8 +22,7 @@ std::optional<Rules> rules_to_raise_to(const Replica& replica, const Replication
             ? std::cmp_greater((replica.wall_clock() - keeper::kOrdersEndAfter) / 1ms,
                                device.gone_ms)
             : replica.now() - replica.started > keeper::kOrdersEndAfter;
-    return ledger.owes_goodbye(each.first) && device.known_rules < rules_of(oldest) &&
-           !is_long_gone;
+    return ledger.is_only_silent(device) && device.known_rules < rules_of(oldest) && !is_long_gone;
   };
   if (rules_of(oldest) <= ledger.rules() || std::ranges::any_of(ledger.devices(), may_return))
     return std::nullopt;

@@ -68,7 +68,7 @@ void Admission::append(const Entry& request) {
     join_policy_.append_kick(request);
   } else if (request.kind == EntryKind::kDoor) {
     join_policy_.append_door(request);
-  } else if (request.kind == EntryKind::kUnmute) {
+  } else if (request.kind == EntryKind::kUnmute && !request.names_account) {
     Entry unmute = request;
     unmute.unseen = muted_namesakes(unmute.name, unmute.targets, replica_.whole_ledger());
     replication_.append(unmute);

@@ -85,7 +85,7 @@ Trust GuestList::trust_in(MemberId member, bool has_bans) const {
 
 Acquaintance GuestList::acquaintance(MemberId member) const {
   const Ledger& ledger = replica_.caught_up() ? replica_.ledger() : replica_.whole_ledger();
-  if (ledger.lobby().is_admitted(member)) return Acquaintance::kMember;
+  if (ledger.lobby().is_admitted(member) || ledger.is_owner(member)) return Acquaintance::kMember;
   if (!ledger.device(member))
     return replica_.caught_up() ? Acquaintance::kStranger : Acquaintance::kUnknown;
   // A kick that is not yet committed may need its own target's vote, so that target is still
@@ -147,6 +147,8 @@ void GuestList::fill_table() {
   for (const Visitor& visitor : replica_.ledger().lobby().visitors()) {
     if (visitor.stage == Visitor::Stage::kAdmitted) members.push_back(visitor.run.member);
   }
+  if (const std::optional<Deed>& deed = replica_.ledger().deed())
+    members.push_back(replica_.transport.id_of(deed->owner));
   std::ranges::sort(members);
   members.erase(std::unique(members.begin(), members.end()), members.end());
 

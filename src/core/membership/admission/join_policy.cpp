@@ -54,7 +54,10 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
     if (rules_of(replication_.keeper().view().finalised) > replica_.whole_ledger().rules())
       join.known_rules = rules_of(knock.release);
     if (!has_room() || (takes_place_of_live_run(join) && !relieve_(from.id))) return std::nullopt;
-    replication_.append(join);
+    // A person who comes back as a service leaves first, since that may end the meeting.
+    const bool becomes_service = join.is_service && device && !device->member.is_service &&
+                                 device->presence == Presence::kPresent;
+    becomes_service ? append_expiry(*device) : replication_.append(join);
     return std::nullopt;
   }
   // The answer that names the member's newest run need not wait either. A refusal is final, so it
@@ -109,9 +112,13 @@ std::optional<TurnedAway> JoinPolicy::refuse(const RunId& run, Verdict why) {
   const bool may_change = why == Verdict::kNameTaken || why == Verdict::kNameKept ||
                           why == Verdict::kOtherName || why == Verdict::kCallFull ||
                           why == Verdict::kAccountPresent || why == Verdict::kGrantExpired;
-  if (!may_change || run == replica_.run()) return TurnedAway{why};
+  const Visitor* admitted = replica_.ledger().lobby().admitted(run.member);
+  if ((!may_change && !admitted) || run == replica_.run()) return TurnedAway{why};
   replication_.append(
       Entry{.kind = EntryKind::kRefusal, .author = run, .number = static_cast<uint64_t>(why)});
+  // The admission has been used, and must not open the door later, when the refusal's cause is
+  // gone.
+  if (admitted) replication_.append({.kind = EntryKind::kStoppedWaiting, .author = admitted->run});
   return std::nullopt;
 }
 

@@ -40,6 +40,24 @@ void WaitingList::on_visit(const RunId& run, const Visit& visit) {
   }
 }
 
+// A visitor under a member's name is admitted only to be told that the name is taken. If it does
+// not come for that answer, it must not be able to walk in once the member has left.
+void WaitingList::withdraw_vain_admissions() {
+  const Ledger& ledger = replica_.ledger();
+  std::erase_if(in_vain_since_,
+                [&](const auto& each) { return !ledger.lobby().is_admitted(each.first); });
+  for (const Visitor& visitor : ledger.lobby().visitors()) {
+    const MemberId id = visitor.run.member;
+    if (visitor.stage != Visitor::Stage::kAdmitted || is_being_logged(id)) continue;
+    const bool is_taken = ledger.roster().find_by_sight(visitor.name) != nullptr;
+    if (is_taken) in_vain_since_.try_emplace(id, replica_.now());
+    if (const auto since = in_vain_since_.find(id);
+        since != in_vain_since_.end() &&
+        (!is_taken || replica_.now() - since->second > kExpireAfter))
+      replication_.append({.kind = EntryKind::kStoppedWaiting, .author = visitor.run});
+  }
+}
+
 void WaitingList::review_silence() {
   // Visitors' knocks come only through the servers, so their silence means nothing while no server
   // answers.
@@ -47,6 +65,7 @@ void WaitingList::review_silence() {
   if (!servers.in_touch() && !servers.view().other_keeper) heard_at_.clear();
   const Lobby& lobby = replica_.ledger().lobby();
   std::erase_if(heard_at_, [&](const auto& each) { return !lobby.waiting(each.first); });
+  withdraw_vain_admissions();
   const Duration patience = kSilentAfter + std::ssize(heard_at_) * kLaterForEachVisitor;
   for (const Visitor& visitor : lobby.visitors()) {
     if (visitor.stage != Visitor::Stage::kWaiting) continue;

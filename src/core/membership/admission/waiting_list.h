@@ -21,9 +21,11 @@ class WaitingList {
 
  private:
   bool is_being_logged(MemberId member) const;
+  void withdraw_vain_admissions();
 
   Replica& replica_;
   Replication& replication_;
+  std::map<MemberId, Time> in_vain_since_;
   std::map<MemberId, Time> heard_at_;  // for the visitors in the ledger's lobby
   RateLimit arrivals_;
 };
