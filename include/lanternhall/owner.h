@@ -13,7 +13,7 @@ namespace lanternhall {
 
 struct NewCall {
   std::string rendezvous;  // as in CallOptions
-  std::string owner;       // the key's file, created if missing
+  std::string owner;       // the key's file, created if missing unless it demands grants
   bool demands_grants = false;
   std::string title;
   std::string token;

@@ -1,4 +1,5 @@
 #include <cstdio>
+#include <filesystem>
 
 #include "cli/checks.h"
 #include "cli/commands.h"
@@ -36,14 +37,21 @@ void add_create_command(CLI::App& app) {
   add_text(command, "--rendezvous", "ADDR:PORT[,...]", wishes->rendezvous,
            "Where newcomers find the call")
       ->required();
-  add_text(command, "--owner", "FILE", wishes->owner, "The owner's key, created if missing")
+  add_text(command, "--owner", "FILE", wishes->owner,
+           "The owner's key, created if missing, unless the call demands grants")
       ->required();
   command.add_flag("--demand-grants", wishes->demands_grants, "Let nobody in without a grant");
   add_text(command, "--title", "TEXT", wishes->title, "The meeting's title");
   command.add_option("--token", wishes->token, "For servers that start calls only with one")
       ->envname("LANTERNHALL_TOKEN");
   command.callback([wishes] {
+    const bool had_key = std::filesystem::exists(wishes->owner);
     const OwnedCall call = create_as_owner(*wishes);
+    if (!had_key) {
+      const std::string note = "there was no key file " + wishes->owner +
+                               ", so the call belongs to a new key, which is now stored there";
+      std::fputs(log_line(note).c_str(), stderr);
+    }
     Json line{{"call", call.id}, {"invite", call.invite}};
     if (!call.link.empty()) line["link"] = call.link;
     std::fputs(line_of(line).c_str(), stdout);

@@ -6,12 +6,14 @@
 
 #include <thread>
 
+#include "runtime/os/event_loop.h"
+
 namespace lanternhall {
 
-TurnLock::TurnLock(const std::string& name, Duration patience)
+TurnLock::TurnLock(const std::string& name, Time deadline)
     : path_(std::filesystem::temp_directory_path() / (name + '-' + std::to_string(geteuid()))) {
   constexpr Duration kLookEvery = 10ms;
-  for (Duration waited{}; waited < patience; waited += kLookEvery) {
+  while (boot_time() < deadline) {
     Descriptor file(
         checked(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, S_IRUSR | S_IWUSR),
                 "cannot make a temporary file"));

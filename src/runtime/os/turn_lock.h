@@ -11,8 +11,8 @@ namespace lanternhall {
 // It is a lock on a temporary file, so a crash releases it.
 class TurnLock {
  public:
-  // Waits for at most `patience`. Throws std::system_error if the file cannot be made.
-  TurnLock(const std::string& name, Duration patience);
+  // Waits until the deadline, a boot_time(). Throws std::system_error if the file cannot be made.
+  TurnLock(const std::string& name, Time deadline);
   TurnLock(const TurnLock&) = delete;
   ~TurnLock();
 

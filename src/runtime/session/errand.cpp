@@ -12,6 +12,7 @@
 #include "runtime/os/turn_lock.h"
 #include "runtime/session/native_session.h"
 #include "runtime/state/identity.h"
+#include "session/text.h"
 
 namespace lanternhall {
 namespace {
@@ -20,6 +21,8 @@ namespace fs = std::filesystem;
 
 constexpr Duration kPatience = 30s;
 constexpr Duration kLongestPause = 2s;
+// Visitors knock every second, and in a full lobby every 3.5 s.
+constexpr Duration kVisitorsKnockWithin = 5s;
 constexpr const char* kName = "(owner)";
 
 // The owner has joined from another machine, which ends this run, and the order has not taken
@@ -28,28 +31,26 @@ struct Displaced : std::runtime_error {
   using runtime_error::runtime_error;
 };
 
-class TemporaryFolder {
- public:
-  TemporaryFolder() : path_(fs::temp_directory_path() / "lanternhall-XXXXXX") {
-    if (mkdtemp(path_.data()) == nullptr)
-      throw std::system_error(errno, std::generic_category(), "cannot make a temporary folder");
-  }
-  TemporaryFolder(const TemporaryFolder&) = delete;
-  ~TemporaryFolder() {
-    std::error_code ignored;
-    fs::remove_all(path_, ignored);
-  }
+struct LobbyWatch {
+  std::vector<MeetingState::Visitor> waiting;
+  bool has_changed = false;
+  MemberId expected = kNobody;  // was admitted last, and has yet to join
 
-  const std::string& path() const { return path_; }
-
- private:
-  std::string path_;
+  void on_event(const Event& event) {
+    if (const auto* meeting = std::get_if<MeetingState>(&event))
+      has_changed |= std::exchange(waiting, meeting->waiting) != meeting->waiting;
+    const auto* applied = std::get_if<Applied>(&event);
+    if (applied == nullptr) return;
+    if (applied->kind == EventKind::kAdmit) expected = applied->subject;
+    if (applied->author == expected && applied->kind == EventKind::kJoin) expected = kNobody;
+  }
 };
 
 class Errand final : CallSession::Listener {
  public:
-  Errand(CallOptions options, std::vector<Request> requests)
-      : requests_(std::move(requests)), native_(loop_, completed(std::move(options)), *this) {}
+  Errand(CallOptions options, const Secret& identity, std::vector<Request> requests)
+      : requests_(std::move(requests)),
+        native_(loop_, completed(std::move(options)), identity, *this) {}
 
   // No later command gives the link, so a new call waits for it.
   OwnedCall create(Time deadline) {
@@ -61,7 +62,7 @@ class Errand final : CallSession::Listener {
   OwnedCall run(Time deadline) {
     session_.set_devices(boot_time(), {false, false, false});
     std::ignore = session_.watch(boot_time(), {.tiles = 0});
-    patience_.set(deadline);
+    patience_.set(deadline_ = deadline);
     loop_.run();
     if (is_done())
       return {call_id_of(session_.invite()), to_string(session_.invite()), native_.meeting_link()};
@@ -74,9 +75,8 @@ class Errand final : CallSession::Listener {
   }
 
  private:
-  CallOptions completed(CallOptions options) const {
+  static CallOptions completed(CallOptions options) {
     options.name = kName;
-    options.state_dir = folder_.path();
     options.max_children = 0;
     options.service = true;
     return options;
@@ -93,6 +93,8 @@ class Errand final : CallSession::Listener {
     if (std::holds_alternative<Acked>(event)) ++answered_;
     const auto* refusal = std::get_if<Refused>(&event);
     if (refusal != nullptr && !refusal->may_have_applied) refusal_ = refusal->why;
+    lobby_.on_event(event);
+    if (!refusal_.empty() && boot_time() < visitors_due_ && !is_leaving_) return await_knock();
     refusal != nullptr ? leave() : leave_if_done();
   }
 
@@ -107,14 +109,35 @@ class Errand final : CallSession::Listener {
     const bool reopens = !requests_.empty() && requests_[0].kind == RequestKind::kReopen;
     if (change.state != PeerState::kConnected && !(reopens && change.needs_reopening)) return;
     if (std::exchange(has_asked_, true)) return;
-    for (RequestId id = 0; Request request : requests_) {
-      request.id = ++id;
+    if (answers_visitor()) visitors_due_ = boot_time() + kVisitorsKnockWithin;
+    ask();
+  }
+
+  bool answers_visitor() const {
+    return !requests_.empty() && (requests_[0].kind == RequestKind::kAdmit ||
+                                  requests_[0].kind == RequestKind::kTurnAway);
+  }
+
+  // If this run has only just become the host, those who wait have yet to knock at it.
+  void await_knock() {
+    patience_.set(lobby_.has_changed ? deadline_ : std::min(deadline_, visitors_due_));
+    if (lobby_.has_changed) ask();
+  }
+
+  void ask() {
+    refusal_.clear();
+    lobby_.has_changed = false;
+    for (Request request : requests_) {
+      request.id = ++last_id_;
       session_.submit(boot_time(), std::move(request));
     }
   }
 
   void leave_if_done() {
-    if (is_done() && (!wants_link_ || native_.is_link_known())) leave();
+    if (!is_done() || (wants_link_ && !native_.is_link_known())) return;
+    // Only a host can let the visitor in, and this run may be the only member.
+    if (!answers_visitor() || lobby_.expected == kNobody) return leave();
+    patience_.set(std::min(patience_.due(), boot_time() + kVisitorsKnockWithin));
   }
   void leave() {
     if (!std::exchange(is_leaving_, true)) session_.leave(boot_time());
@@ -125,7 +148,9 @@ class Errand final : CallSession::Listener {
   void on_ended() override { loop_.stop(); }
 
   std::vector<Request> requests_;
+  RequestId last_id_ = 0;
   size_t answered_ = 0;
+  Time deadline_;
   bool wants_link_ = false;
   bool has_asked_ = false;
   bool is_leaving_ = false;
@@ -133,12 +158,17 @@ class Errand final : CallSession::Listener {
   bool is_stopped_ = false;
   std::string refusal_;
   std::string trouble_ = "no answer came in time";
-  TemporaryFolder folder_;
+  LobbyWatch lobby_;
+  Time visitors_due_ = kLongAgo;
   EventLoop loop_;
   NativeSession native_;
   CallSession& session_ = native_.session();
   Timer patience_{loop_, [this] { leave(); }};
 };
+
+void require_key(const std::string& file) {
+  if (!fs::exists(file)) throw std::runtime_error("there is no key file " + printable(file));
+}
 
 }  // namespace
 
@@ -151,25 +181,25 @@ OwnedCall create_as_owner(const NewCall& wishes) {
     orders.push_back({.kind = RequestKind::kWhoMayJoin, .target = "granted"});
   if (!wishes.title.empty())
     orders.push_back({.kind = RequestKind::kSetTitle, .text = wishes.title});
-  const CallOptions options{
-      .rendezvous = wishes.rendezvous, .identity = wishes.owner, .token = wishes.token};
-  return Errand(options, std::move(orders)).create(boot_time() + kPatience);
+  // The backend could sign no grant with a key that is made here, so nobody could ever join.
+  if (wishes.demands_grants) require_key(wishes.owner);
+  const CallOptions options{.rendezvous = wishes.rendezvous, .token = wishes.token};
+  return Errand(options, load_identity(wishes.owner), std::move(orders))
+      .create(boot_time() + kPatience);
 }
 
 void order_as_owner(const std::string& owner, const std::string& invite, const Request& order) {
-  if (!fs::exists(owner)) throw std::runtime_error("there is no key file " + owner);
+  const Time deadline = boot_time() + kPatience;
+  require_key(owner);
   const Invite call = or_throw(read_invite(invite));
   const Secret identity = load_identity(owner);
-  // As with a moderator's link, an empty folder then means that nothing has been lost.
-  const CallOptions options{.invite = moderators_fragment(call, identity), .identity = owner};
   // Other users of the machine cannot guess this name, and so cannot take the turn first.
   const TurnLock turn(
-      "lanternhall-order-" + to_hex(real_suite().derive(identity, call_id_of(call))), kPatience);
+      "lanternhall-order-" + to_hex(real_suite().derive(identity, call_id_of(call))), deadline);
   if (!turn) throw std::runtime_error("refused: earlier orders for that call have not finished");
-  const Time deadline = boot_time() + kPatience;
   for (;;) {
     try {
-      Errand(options, {order}).run(deadline);
+      Errand({.invite = to_string(call)}, identity, {order}).run(deadline);
       return;
     } catch (const Displaced&) {
       if (boot_time() + 2 * kLongestPause > deadline) throw;

@@ -2,6 +2,8 @@
 
 #include "core/gateway/protocol.h"
 #include "runtime/session/open_folder.h"
+#include "runtime/state/folder_storage.h"
+#include "runtime/state/memory_storage.h"
 #include "webrtc/native_carrier.h"
 
 namespace lanternhall {
@@ -13,8 +15,7 @@ Address listen_address(const CallOptions& options) {
 
 }  // namespace
 
-NativeSession::NativeSession(EventLoop& loop, const CallOptions& options,
-                             CallSession::Listener& listener, CouncilPolicy council)
+NativeSession::NativeSession(EventLoop& loop, const CallOptions& options)
     : loop_(loop),
       buffers_(loop),
       socket_(buffers_, listen_address(options),
@@ -30,20 +31,38 @@ NativeSession::NativeSession(EventLoop& loop, const CallOptions& options,
                     peer().move_rendezvous(boot_time(), server, found);
                   }),
       loss_draws_(boot_time().time_since_epoch().count()) {
-  auto [folder, switch_file, membership] = open_folder_for(options, address());
-  membership.config.council = council;
-  membership.config.token = options.token;
-  rendezvous_.watch(membership.invite.rendezvous, membership.config.rendezvous);
   socket_.forbid_fragments();
   socket_.report_errors([this](const Address& to, ByteView quoted) {
     if (control_sent_.confirms(loop_.now(), to, quoted)) peer().handle_refusal(boot_time(), to);
   });
-  storage_ = std::make_unique<FolderStorage>(
-      loop, std::move(folder), std::move(switch_file),
-      [this](WriteId id, const std::string& failure) {
-        session_->handle_write_done(boot_time(), id, failure);
-      },
-      [this](const std::string& text) { session_->warn(text); });
+}
+
+NativeSession::NativeSession(EventLoop& loop, const CallOptions& options,
+                             CallSession::Listener& listener, CouncilPolicy council)
+    : NativeSession(loop, options) {
+  auto [folder, switch_file, membership] = open_folder_for(options, address());
+  membership.config.council = council;
+  storage_ =
+      std::make_unique<FolderStorage>(loop, std::move(folder), std::move(switch_file), on_written(),
+                                      [this](const std::string& text) { session_->warn(text); });
+  begin(std::move(membership), listener);
+}
+
+NativeSession::NativeSession(EventLoop& loop, const CallOptions& options, const Secret& identity,
+                             CallSession::Listener& listener)
+    : NativeSession(loop, options) {
+  storage_ = std::make_unique<MemoryStorage>(loop, on_written());
+  begin(membership_without_folder(options, identity, address()), listener);
+}
+
+Store::Done NativeSession::on_written() {
+  return [this](WriteId id, const std::string& failure) {
+    session_->handle_write_done(boot_time(), id, failure);
+  };
+}
+
+void NativeSession::begin(Membership membership, CallSession::Listener& listener) {
+  rendezvous_.watch(membership.invite.rendezvous, membership.config.rendezvous);
   const bool creates_call = membership.config.creates_call;
   const StoredProfile profile = membership.profile;
   membership.config.wall_clock = unix_time();
@@ -58,7 +77,8 @@ NativeSession::NativeSession(EventLoop& loop, const CallOptions& options,
 }
 
 bool NativeSession::close() {
-  return !storage_ || std::exchange(storage_, nullptr)->close_by(session_->close_by(boot_time()));
+  if (!session_ || !storage_) return true;
+  return std::exchange(storage_, nullptr)->close_by(session_->close_by(boot_time()));
 }
 
 void NativeSession::network_changed() {

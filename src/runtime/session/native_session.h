@@ -1,13 +1,14 @@
 #pragma once
 
 #include "core/base/random.h"
+#include "core/boundary/council_policy.h"
 #include "lanternhall/options.h"
 #include "runtime/net/network_watcher.h"
 #include "runtime/net/recently_sent.h"
 #include "runtime/net/spare_sockets.h"
 #include "runtime/session/page_finder.h"
 #include "runtime/session/rendezvous_watch.h"
-#include "runtime/state/folder_storage.h"
+#include "runtime/state/member_storage.h"
 #include "session/call_session.h"
 
 namespace lanternhall {
@@ -23,6 +24,9 @@ class NativeSession final : private Platform {
   // Throws std::runtime_error, naming the cause.
   NativeSession(EventLoop& loop, const CallOptions& options, CallSession::Listener& listener,
                 CouncilPolicy council = kDefaultCouncilPolicy);
+  // For a member with that identity, which has no state folder and keeps its log in memory.
+  NativeSession(EventLoop& loop, const CallOptions& options, const Secret& identity,
+                CallSession::Listener& listener);
   ~NativeSession() override { close(); }
 
   // For when the loop has stopped. Lets the state folder go, within 3 s of the end or of this call.
@@ -45,9 +49,13 @@ class NativeSession final : private Platform {
   }
 
   const Address& address() const { return socket_.address(); }
-  const std::filesystem::path& state_dir() const { return storage_->path(); }
+  std::filesystem::path state_dir() const { return storage_->path(); }
 
  private:
+  NativeSession(EventLoop& loop, const CallOptions& options);
+  Store::Done on_written();
+  void begin(Membership membership, CallSession::Listener& listener);
+
   void send(const Address& to, ByteView datagram, Cargo cargo) override;
   std::optional<Duration> date() const override { return unix_time(); }
   link::MakeCarrier make_carrier() override;
@@ -75,7 +83,7 @@ class NativeSession final : private Platform {
   RecentlySent control_sent_;
   NetworkWatcher network_watcher_;
   RendezvousWatch rendezvous_;
-  std::unique_ptr<FolderStorage> storage_;
+  std::unique_ptr<MemberStorage> storage_;
   std::unique_ptr<CallSession> session_;
   webrtc::NativeCarrier* carrier_ = nullptr;  // the peer owns it
   PageFinder page_finder_{loop_, [this](ByteView datagram) { ask_servers(datagram); }};

@@ -187,6 +187,19 @@ std::string name_in(const CallOptions& options) {
   return label("name", or_throw(read_grant(trimmed(options.grant))).name);
 }
 
+void configure(PeerConfig& config, const CallOptions& options, const Invite& invite,
+               const Located& servers, const Address& bound) {
+  config.rendezvous = places_for(invite.rendezvous, servers);
+  config.spare_rendezvous = config.rendezvous.size() - invite.rendezvous.size();
+  config.local_addresses = local_addresses(bound);
+  config.default_sources = default_sources();
+  config.uplink_kbps = options.uplink_kbps;
+  config.max_children = options.max_children;
+  config.relay_only = options.relay_only;
+  config.is_service = options.service;
+  config.token = options.token;
+}
+
 }  // namespace
 
 OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
@@ -254,20 +267,29 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   membership.starts_over ? folder.start_over(encoded) : folder.set_profile(encoded);
   if (!joins && options.state_dir.empty()) note_start(invite.call, name);
 
-  PeerConfig& config = membership.config;
-  config.rendezvous = places_for(invite.rendezvous, servers);
-  config.spare_rendezvous = config.rendezvous.size() - invite.rendezvous.size();
-  config.local_addresses = local_addresses(bound);
-  config.default_sources = default_sources();
-  config.is_set_aside = is_set_aside(fs::canonical(folder.path()));
-  config.uplink_kbps = options.uplink_kbps;
-  config.max_children = options.max_children;
-  config.relay_only = options.relay_only;
-  config.is_service = options.service;
-  config.earlier_mappings = read_mappings(folder.path());
+  configure(membership.config, options, invite, servers, bound);
+  membership.config.is_set_aside = is_set_aside(fs::canonical(folder.path()));
+  membership.config.earlier_mappings = read_mappings(folder.path());
   membership.given_rendezvous = is_url(options.rendezvous) ? invite.rendezvous : given;
   membership.warnings = std::move(warnings);
   return {std::move(folder), std::move(switch_file), std::move(membership)};
+}
+
+Membership membership_without_folder(const CallOptions& options, const Secret& identity,
+                                     const Address& bound) {
+  const bool joins = options.rendezvous.empty();
+  const Invite invite = invite_for(options);
+  const Located servers = locate_rendezvous(invite.rendezvous, bound);
+  require_one(servers);
+  // As with a moderator's link, an empty log does not mean that one has been lost.
+  Membership membership = or_throw(membership_of({.invite = invite,
+                                                  .creates_call = !joins,
+                                                  .is_linked_device = joins,
+                                                  .name = options.name,
+                                                  .identity = identity,
+                                                  .entropy = random_secret()}));
+  configure(membership.config, options, invite, servers, bound);
+  return membership;
 }
 
 }  // namespace lanternhall

@@ -18,4 +18,8 @@ struct OpenFolder {
 // Throws std::runtime_error, naming the cause.
 OpenFolder open_folder_for(const CallOptions& options, const Address& bound);
 
+// The same for a member that has stored nothing, and will store nothing.
+Membership membership_without_folder(const CallOptions& options, const Secret& identity,
+                                     const Address& bound);
+
 }  // namespace lanternhall

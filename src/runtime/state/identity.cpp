@@ -25,11 +25,17 @@ void create(const std::filesystem::path& file, std::string_view label, const Sec
 std::string read_private(const std::filesystem::path& file, std::string_view label) {
   const Descriptor fd(checked(open(file.c_str(), O_RDONLY | O_CLOEXEC), "cannot open it"));
   std::string text(kMaxFileBytes, '\0');
-  text.resize(checked(read(fd.get(), text.data(), text.size()), "cannot read it"));
-  // Only once it is known to be a key: a mistyped path must not change some other file.
+  size_t size = 0;
+  // A pipe may give it in pieces.
+  while (const size_t got =
+             checked(read(fd.get(), text.data() + size, text.size() - size), "cannot read it"))
+    size += got;
+  text.resize(size);
+  // Only once it is known to be a key: a mistyped path must not change some other file. A key that
+  // everybody can read is a slip, while one that is shared with a group is somebody's choice.
   if (struct stat status{};
       (trimmed(text).starts_with(label) || trimmed(text).starts_with(kPemHead)) &&
-      fstat(fd.get(), &status) == 0 && (status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+      fstat(fd.get(), &status) == 0 && (status.st_mode & S_IRWXO) != 0) {
     // A mounted secret, or a file on FAT, has the mode that its mount gives it.
     fchmod(fd.get(), status.st_mode & S_IRWXU);
   }

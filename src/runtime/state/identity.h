@@ -7,9 +7,10 @@
 
 namespace lanternhall {
 
-// A secret, kept after a label as one line of text that only its owner can read, unless its mode
-// cannot be changed. It may also be the seed of an Ed25519 key in PEM. Creates the file if it is
-// missing, with `given` or a random one. Throws std::runtime_error, naming the file and the cause.
+// A secret, kept after a label as one line of text. If everybody can read the file, it is made
+// private where its mode can be changed. It may also be the seed of an Ed25519 key in PEM. Creates
+// the file if it is missing, with `given` or a random one. Throws std::runtime_error, naming the
+// file and the cause.
 Secret load_secret(const std::filesystem::path& file, std::string_view label,
                    const std::string& noun, const std::optional<Secret>& given = {});
 
