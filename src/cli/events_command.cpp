@@ -96,7 +96,9 @@ void add_events_commands(CLI::App& app) {
       "events", "Print a state folder's events as JSON lines, such as those of a forked-N");
   add_text(events, "--state-dir", "DIR", given->path, "No member may be running on it")->required();
   events.callback([given] {
-    for (const Json& line : logged_lines_in(given->path)) std::fputs(line_of(line).c_str(), stdout);
+    for (const Json& line : logged_lines_in(given->path)) {
+      if (!is_deletion(line)) std::fputs(line_of(line).c_str(), stdout);
+    }
   });
 
   CLI::App& minutes = *app.add_subcommand(

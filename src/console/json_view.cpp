@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "json/signed_minutes.h"
 #include "session/text.h"
 
 namespace lanternhall {
@@ -366,10 +367,19 @@ void JsonView::on_event(const Event& event) {
 // The peer itself goes through the log only from its snapshot on.
 void JsonView::show_stored(uint64_t before) {
   if (!resumption_) return;
+  uint64_t reached = 0;
   for (Json& line : std::exchange(resumption_->stored, {})) {
+    if (line.contains("unconfirmed")) return;
+    if (is_deletion(line)) {
+      // It has no index, so the reader may lack it unless it has a later event.
+      if (reached >= resumption_->after) print(line);
+      resumption_->deleted_through = line["through"];
+      continue;
+    }
     const bool is_gap = line.contains("first");
-    const uint64_t last = std::min(line[is_gap ? "last" : "index"].get<uint64_t>(), before - 1);
-    if (line.contains("unconfirmed") || line[is_gap ? "first" : "index"] >= before) return;
+    reached = line[is_gap ? "last" : "index"];
+    const uint64_t last = std::min(reached, before - 1);
+    if (line[is_gap ? "first" : "index"] >= before) return;
     if (last <= readers_index_) continue;
     if (is_gap) {
       line["first"] = std::max(line["first"].get<uint64_t>(), readers_index_ + 1);
@@ -402,6 +412,12 @@ void JsonView::show(Forgotten event) {
   event.first = std::max(event.first, readers_index_ + 1);
   if (resumption_) readers_index_ = event.last;
   print(json_of(event));
+}
+
+// The stored lines come first, or the reader would keep those that this deletes.
+void JsonView::show(const ChatDeleted& event) {
+  show_stored(UINT64_MAX);
+  if (!resumption_ || event.through > resumption_->deleted_through) print(json_of(event));
 }
 
 void JsonView::show(const StateChanged& event) {

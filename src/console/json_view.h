@@ -14,7 +14,8 @@ class JsonView final : public View {
   // For a reader that has the events up to an index.
   struct Resumption {
     uint64_t after = 0;
-    std::vector<Json> stored;  // the folder's `applied` and `forgotten` lines
+    std::vector<Json> stored;      // see logged_lines()
+    uint64_t deleted_through = 0;  // as the reader has been told
   };
 
   JsonView(NativeSession& native, Output& out, Output& log,
@@ -36,6 +37,7 @@ class JsonView final : public View {
 
   void show(const Applied& event);
   void show(Forgotten event);
+  void show(const ChatDeleted& event);
   void show(const StateChanged& event);
   void show_stored(uint64_t before);
   void show_gap(uint64_t before);

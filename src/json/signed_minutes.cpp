@@ -74,13 +74,14 @@ Replayed replayed(const StoredState& stored, MemberId member, uint64_t known_thr
       if (is_in_doubt && applied->index > known_through) log.lines.back()["unconfirmed"] = true;
     } else if (const auto* gap = std::get_if<Forgotten>(&event)) {
       if (gap->first <= gap->last) log.lines.push_back(json_of(*gap));
-    } else if (const auto* order = std::get_if<OrderApplied>(&event);
-               order && order->kind == OrderApplied::Kind::kDeleteChat) {
+    } else if (const auto* deletion = std::get_if<ChatDeleted>(&event)) {
       for (Json& line : log.lines) {
         if (!line.contains("kind") || (line["kind"] != "chat" && line["kind"] != "post")) continue;
-        if (line["index"] <= order->through)
+        if (line["index"] <= deletion->through)
           line = json_of(Forgotten{line["index"], line["index"]});
       }
+      log.lines.push_back(json_of(*deletion));
+      if (is_in_doubt) log.lines.back()["unconfirmed"] = true;
     }
   };
   const control::Replay replay{.on_event = on_event,
@@ -226,6 +227,8 @@ std::vector<Json> logged_lines(const StoredState& stored, MemberId member, uint6
   return replayed(stored, member, known_through).lines;
 }
 
+bool is_deletion(const Json& line) { return line["event"] == "chat_deleted"; }
+
 std::string signed_lines(std::span<const Json> lines, const SigningKey& key, const Signer& signer) {
   std::string file;
   Secret digest{};
@@ -255,9 +258,13 @@ Result<std::vector<SignedMinutes>> sign_minutes(const StoredState& stored,
   const PeerConfig config{.suite = &suite, .beacon = beacon_of(profile.invite)};
   std::optional<keeper::Authority> authority;
   std::optional<Member> own;
-  const Replayed log = replayed(stored, profile.member, known_through, [&](const auto& ledger) {
+  Replayed log = replayed(stored, profile.member, known_through, [&](const auto& ledger) {
     authority = control::authority_of(profile.member, ledger, config);
     if (const control::Device* device = ledger.device(profile.member)) own = device->member;
+  });
+  // Neither stands for an event, and a verifier would count a reopening's gap as missing ones.
+  std::erase_if(log.lines, [](const Json& line) {
+    return is_deletion(line) || line.contains("by_reopening");
   });
   if (suite.member_id(key.key) != profile.member) return Failure{"that is another member's key"};
   if (!own || !own->chairs()) return Failure{"only a moderator can sign the minutes"};

@@ -10,10 +10,12 @@
 // file and recount its votes, with no invite and no server.
 namespace lanternhall {
 
-// The `applied` and `forgotten` lines of a stored log, which must have all its records. Events
-// after the index `known_through` are "unconfirmed" unless the log says that they were stored.
+// The `applied`, `forgotten` and `chat_deleted` lines of a stored log, which must have all its
+// records. Events after the index `known_through` are "unconfirmed" unless the log says that they
+// were stored.
 std::vector<Json> logged_lines(const StoredState& stored, MemberId member,
                                uint64_t known_through = 0);
+bool is_deletion(const Json& line);
 
 // Of at least one meeting, oldest first.
 Result<std::vector<SignedMinutes>> sign_minutes(const StoredState& stored,

@@ -62,6 +62,10 @@ CallEvent translated(const Applied& event) {
   return outer;
 }
 
+CallEvent translated(const ChatDeleted& event) {
+  return {.type = Type::kChatDeleted, .name = event.by, .index = event.through};
+}
+
 CallEvent translated(const Forgotten& event) {
   return {.type = Type::kForgotten,
           .target = event.by_reopening ? "reopen" : "",
@@ -133,9 +137,7 @@ struct Translator {
             .id = static_cast<uint64_t>(event.author),
             .account = event.account};
   }
-  CallEvent operator()(const ChatDeleted& event) const {
-    return {.type = Type::kChatDeleted, .name = event.by, .index = event.through};
-  }
+  CallEvent operator()(const ChatDeleted& event) const { return translated(event); }
   CallEvent operator()(const Acked& event) const {
     return {.type = Type::kAcked, .index = event.index.value_or(0), .request = event.request};
   }
@@ -179,6 +181,7 @@ CallEvent translated(const Event& event, CallSession& session) {
 CallEvent translated_from_log(const Event& event) {
   if (const auto* applied = std::get_if<Applied>(&event)) return translated(*applied);
   if (const auto* order = std::get_if<OrderApplied>(&event)) return translated(*order);
+  if (const auto* deletion = std::get_if<ChatDeleted>(&event)) return translated(*deletion);
   return translated(std::get<Forgotten>(event));
 }
 

@@ -7,7 +7,7 @@ namespace lanternhall {
 
 // What a session says, in the public headers' terms.
 CallEvent translated(const Event& event, CallSession& session);
-// An Applied, OrderApplied or Forgotten, which is all that a stored log gives.
+// An Applied, OrderApplied, ChatDeleted or Forgotten, which is all that a stored log gives.
 CallEvent translated_from_log(const Event& event);
 std::vector<CallMember> translated(const std::vector<MemberSummary>& members);
 CallMeeting translated(const MeetingState& meeting);

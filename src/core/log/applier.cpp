@@ -11,12 +11,6 @@ namespace {
 // memory until it does.
 constexpr Duration kFirstWriteWithin = 30s;
 
-Forgotten skipped_by(const Entry& reopening, const Ledger& ledger) {
-  return {.first = ledger.last_index() - reopening.skipped_indexes + 1,
-          .last = ledger.last_index(),
-          .by_reopening = true};
-}
-
 }  // namespace
 
 bool Applier::restore(const StoredSnapshot& snapshot) {
@@ -123,12 +117,8 @@ void Applier::apply_committed() {
     } else if (outcome.event && has_shown_events_) {
       blanks = {blanks ? blanks->first : outcome.event->index, outcome.event->index};
     }
-    if (const auto order = unindexed_order(ledger, entry, outcome, door); order && !is_hidden)
-      replica_.context.driver.notify(*order);
-    if (entry.skipped_indexes > 0 && !is_hidden) {
-      reporter_.report_history();
-      replica_.context.driver.notify(skipped_by(entry, ledger));
-    }
+    for (const Event& event : unindexed_events(ledger, entry, outcome, door))
+      tell(event, is_hidden);
     if (role_.leader()) role_.leader()->on_applied(entry, outcome);
     if (entry.kind == EntryKind::kCrowned) transfers_.on_crowned(entry);
     if (entry.kind == EntryKind::kTransferred) {
@@ -171,7 +161,7 @@ void Applier::carry_out(const Entry& entry, const Outcome& outcome) {
       client && replica_.caught_up() && !role_.leader() &&
       (entry.kind == EntryKind::kKick || (entry.kind == EntryKind::kPromote && about_self)))
     client->refresh();
-  if (entry.kind == EntryKind::kDeleteChat) follow_deletion(entry);
+  if (entry.kind == EntryKind::kDeleteChat) follow_deletion();
   unseen_limit_.follow(replica_);
   if (outcome.event && mutes_own_microphone(entry, outcome)) {
     const bool came_ahead = outbox_.waiting_orders().has_muted_microphone(entry);
@@ -233,16 +223,21 @@ void Applier::on_join_applied(const RunId& run) {
 
 // Newcomers start from a snapshot taken here, unless they would then miss lines that were not
 // deleted.
-void Applier::follow_deletion(const Entry& order) {
+void Applier::follow_deletion() {
   const Ledger& ledger = replica_.ledger();
   bool spares_text = ledger.deleted_through() < replica_.store.base();
   for (Position at = ledger.deleted_through() + 1; at < ledger.applied() && !spares_text; ++at)
     spares_text = has_text(replica_.store.entry_at(at).kind);
   if (!spares_text) replica_.snapshots.on_meeting_began();
-  if (has_shown_events_) {
-    replica_.context.driver.notify(ChatDeleted{last_index_deleted_by(order, ledger),
-                                               ledger.device(order.author.member)->member.name});
-  }
+}
+
+// A deletion concerns whoever may have been shown chat, in this run or an earlier one.
+void Applier::tell(const Event& unindexed, bool is_hidden) {
+  if (std::holds_alternative<ChatDeleted>(unindexed) ? !has_shown_events_ && !was_known_
+                                                     : is_hidden)
+    return;
+  if (std::holds_alternative<Forgotten>(unindexed)) reporter_.report_history();
+  replica_.context.driver.notify(unindexed);
 }
 
 bool Applier::mutes_own_microphone(const Entry& entry, const Outcome& outcome) const {

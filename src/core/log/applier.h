@@ -43,7 +43,8 @@ class Applier {
   bool is_ready();
   void carry_out(const Entry& entry, const Outcome& outcome);
   void on_join_applied(const RunId& run);
-  void follow_deletion(const Entry& order);
+  void follow_deletion();
+  void tell(const Event& unindexed, bool is_hidden);
   bool mutes_own_microphone(const Entry& entry, const Outcome& outcome) const;
 
   Replica& replica_;

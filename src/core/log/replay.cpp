@@ -26,16 +26,6 @@ StoredState stretch_after(const StoredSnapshot& start, const StoredState& stored
           .records = stored.read({start.covers, SIZE_MAX}).blobs};
 }
 
-std::optional<Event> apply(Ledger& ledger, const Entry& entry) {
-  const DoorState door = ledger.door();
-  const Outcome outcome = ledger.apply(entry);
-  if (outcome.event && entry.is_blank) return Forgotten{outcome.event->index, outcome.event->index};
-  if (outcome.event) return *outcome.event;
-  return unindexed_order(ledger, entry, outcome, door);
-}
-
-}  // namespace
-
 uint64_t last_index_deleted_by(const Entry& order, const Ledger& ledger) {
   return ledger.rules() >= Rules::kThird ? std::min(order.seen_index, ledger.last_index())
                                          : ledger.last_index();
@@ -67,6 +57,35 @@ std::optional<OrderApplied> unindexed_order(const Ledger& ledger, const Entry& e
   return std::nullopt;
 }
 
+Forgotten skipped_by(const Entry& reopening, const Ledger& ledger) {
+  return {.first = ledger.last_index() - reopening.skipped_indexes + 1,
+          .last = ledger.last_index(),
+          .by_reopening = true};
+}
+
+std::vector<Event> apply(Ledger& ledger, const Entry& entry) {
+  const DoorState door = ledger.door();
+  const Outcome outcome = ledger.apply(entry);
+  std::vector<Event> events = unindexed_events(ledger, entry, outcome, door);
+  if (const std::optional<Applied>& own = outcome.event)
+    events.insert(events.begin(), entry.is_blank ? Event(Forgotten{own->index, own->index}) : *own);
+  return events;
+}
+
+}  // namespace
+
+std::vector<Event> unindexed_events(const Ledger& ledger, const Entry& entry,
+                                    const Outcome& outcome, DoorState door_before) {
+  std::vector<Event> events;
+  if (const auto order = unindexed_order(ledger, entry, outcome, door_before)) {
+    events.emplace_back(*order);
+    if (order->kind == OrderApplied::Kind::kDeleteChat)
+      events.emplace_back(ChatDeleted{order->through, order->by});
+  }
+  if (entry.skipped_indexes > 0) events.emplace_back(skipped_by(entry, ledger));
+  return events;
+}
+
 std::optional<Device> Replay::run(const StoredState& stored, std::vector<StoredSnapshot> starts,
                                   Position through, MemberId member) const {
   Offline offline;
@@ -91,14 +110,14 @@ std::optional<Device> Replay::run(const StoredState& stored, std::vector<StoredS
     while (store.failure().empty() && ledger.applied() < std::min(store.last(), through)) {
       const Entry entry = store.entry_at(ledger.applied() + 1);
       was_stranger &= ledger.device(member) == nullptr;
-      const std::optional<Event> event = apply(ledger, entry);
+      const std::vector<Event> events = apply(ledger, entry);
       if (on_grant && entry.kind == EntryKind::kJoin && entry.author.member == member)
         on_grant(entry.grant);
       const bool is_stored = ledger.applied() <= std::max(store.kept(), stored.snapshot.covers);
       if (!is_stored && !std::exchange(in_doubt, true)) on_doubt();
-      const Applied* applied = event ? std::get_if<Applied>(&*event) : nullptr;
+      const Applied* applied = events.empty() ? nullptr : std::get_if<Applied>(events.data());
       if (was_stranger && applied && applied->begins_meeting) on_foreign();
-      if (event) on_event(*event);
+      for (const Event& event : events) on_event(event);
       // Under the rules of 0.5.0, whoever had not said goodbye came back with no event.
       if (applied ? !applied->begins_meeting : entry.kind != EntryKind::kJoin) continue;
       for (const Member& present : ledger.roster().members()) {

@@ -6,12 +6,10 @@
 
 namespace lanternhall::control {
 
-// The last index that a deletion covers. The ledger must just have applied that deletion.
-uint64_t last_index_deleted_by(const Entry& order, const Ledger& ledger);
-
-// Describes an order that has just been applied, if it is of a kind that has no indexed event.
-std::optional<OrderApplied> unindexed_order(const Ledger& ledger, const Entry& entry,
-                                            const Outcome& outcome, DoorState door_before);
+// The events of an entry that the ledger has just applied, apart from the one that has its index.
+// Those are an OrderApplied, a ChatDeleted, and a Forgotten for the indexes that a reopening skips.
+std::vector<Event> unindexed_events(const Ledger& ledger, const Entry& entry,
+                                    const Outcome& outcome, DoorState door_before);
 
 // Replays the events of a stored log, without joining its call.
 struct Replay {
