@@ -8,8 +8,6 @@
 
 **Fix.** A reopened call counts on from the second at which its history began. The term would not do, since two restores from one backup draw theirs at random.
 
-**What is left.** A join that the server lost before posting it is still not reported after the reopening, since the opening carries changes of presence only for entries that its host had yet to apply.
-
 **Tests.** `test_events_after_a_restore_sort_after_those_that_it_lost`.
 
 **Cost.** A reopened call's numbers need up to 53 bits. The fix begins when the servers are finalised.

@@ -222,6 +222,28 @@ def test_events_after_a_restore_sort_after_those_that_it_lost(call: Call, backen
     assert started and before[-1]["sequence"] < started["sequence"] < 2**53
 
 
+def test_a_join_that_a_restore_loses_is_reported_after_the_reopening(call: Call,
+                                                                     backend: Backend) -> None:
+    server = start(call, backend.options())
+    backend.wait_for("started", "joined")
+    backup = back_up(server, call.folder / "backup")
+    backend.status = 503
+    bo = call.add("bo")
+    call.peers["ada"].wait_for("applied", index=bo.chat().acked()["index"])
+    server.kill()
+    backend.status = 204
+    server.folder = backup
+    server.start()
+    bo.wait_for("forgotten", 0, 60, by_reopening=True)
+    bo.stop()
+
+    def comings_and_goings() -> list[str]:
+        return [event["type"] for event in backend.in_order() if "member" in event]
+
+    wait_until(lambda: "member.left" in comings_and_goings(), "the leave", 60)
+    assert comings_and_goings() == ["member.joined", "member.joined", "member.left"]
+
+
 @pytest.mark.parametrize("host, is_trusted, cause", [
     ("127.0.0.1", True, ""), ("127.0.0.1", False, "not trusted"), ("localhost", True, "mismatch")])
 def test_https_needs_a_trusted_certificate_for_that_name(

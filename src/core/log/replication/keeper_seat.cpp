@@ -47,6 +47,26 @@ void date_entries(Salvaged& log) {
   }
 }
 
+// Who came and went by each entry that follows `start`, as far as the log has no gap that its
+// snapshots cannot bridge.
+std::map<Position, keeper::Change> presences_in(const Salvaged& log, const Snapshot& start,
+                                                Replica& replica) {
+  Ledger ledger(replica.transport);
+  if (start) ledger.restore(*start);
+  std::map<Position, keeper::Change> presences;
+  for (const auto& [position, held] : log.entries) {
+    if (const auto bridge = log.snapshots.find(position - 1);
+        position > ledger.applied() + 1 && bridge != log.snapshots.end())
+      ledger.restore(bridge->second);
+    if (position != ledger.applied() + 1) continue;
+    for (const keeper::Change& change :
+         apply_for_keeper(decode_trusted(held.body), ledger, *replica.context.config.suite)) {
+      if (change.kind == keeper::Change::Kind::kPresence) presences[position] = change;
+    }
+  }
+  return presences;
+}
+
 }  // namespace
 
 KeeperSeat::KeeperSeat(Replica& replica, const Mandate& mandate)
@@ -211,18 +231,16 @@ void KeeperSeat::open_history(Position through) {
   Salvaged log = std::exchange(replica_.older_entries.salvaged, {});
   date_entries(log);
   Ledger& ledger = ledger_.emplace(replica_.ledger());
-  // The opening carries the whole access list, so only changes of presence are sent with the
-  // entries.
-  std::map<Position, keeper::Change> presences;
-  while (ledger.applied() < through) {
-    for (const keeper::Change& change : next_entry(ledger, {}).changes) {
-      if (change.kind == keeper::Change::Kind::kPresence) presences[ledger.applied()] = change;
-    }
-  }
+  while (ledger.applied() < through) ledger.apply(replica_.store.entry_at(ledger.applied() + 1));
 
   keeper::Opening opening{.afresh = !goes_on_from_base(log)};
   std::vector<keeper::Sequel>& sequels = opening.sequels;
   Position last = opening.afresh ? 0 : client_.base().position;
+  // The opening carries the whole access list, so only changes of presence are sent with the
+  // entries. The servers may have lost any of those before their webhook had reported it.
+  const std::map<Position, keeper::Change> presences = presences_in(
+      log, replica_.snapshots.no_later_than(opening.afresh ? ledger.meeting_began() : last),
+      replica_);
   for (const auto& [position, held] : log.entries) {
     if (position <= last || position > through) continue;
     if (std::exchange(last, position) + 1 != position) sequels.push_back({position - 1});
