@@ -133,6 +133,11 @@ class Call::Engine final : CallSession::Listener {
 
   void on_event(const Event& event) override {
     if (const auto* shown = std::get_if<Showing>(&event)) showing_ = translated(*shown);
+    // The answers to open requests follow this, and kEnded must be the last event.
+    if (const auto* refusal = std::get_if<JoinRefused>(&event)) {
+      why_ended_ = {refusal->cause, refusal->why};
+      return;
+    }
     CallEvent outer = translated(event, session_);
     const bool changes_members = may_change_members(outer);
     if (outer.state == CallState::kKicked) why_ended_ = {Cause::kKicked, "kicked by a moderator"};
