@@ -13,11 +13,13 @@ constexpr size_t kMostHeld = 512;
 constexpr size_t kMostSeen = 16'384;
 // Each hop adds its delay to a message's life, so a copy may come after the first has expired.
 constexpr Duration kRememberedFor = 2 * kLongestMessageLife;
-// Control goes ahead of sound, so an author gets 2 kB a second, and a link 8 kB.
+// Control goes ahead of sound, so an author gets 2 kB a second. A link gets 8 kB, or a quarter of
+// what it can carry if that is more.
 constexpr size_t kBytesAround = 100;
 constexpr Duration kAuthorsByteCost = 500us;
 constexpr Duration kAuthorsBurst = 4s;
-constexpr Duration kLinksByteCost = 125us;
+constexpr uint32_t kLeastKbpsOfALink = 64;
+constexpr uint32_t kShareOfALink = 4;
 constexpr Duration kLinksBurst = 500ms;
 
 enum class Kind : uint8_t { kMessage, kGot };
@@ -44,6 +46,7 @@ Reason Courier::objection_to(const Request& request, const Member* recipient) {
     return plainly("a message lasts for 1 to 30,000 ms");
   if (!call_.may_send || !is_in_call(transport_.self().id))
     return {Cause::kNotInCall, "this peer is not in the call"};
+  if (context_.config.relay_only) return control::explain(control::Verdict::kOnlyRelays);
   if (!request.target.empty() || request.meant != kNobody) {
     if (recipient == nullptr || !is_in_call(recipient->id)) return plainly("no such member");
     if (recipient->id == transport_.self().id)
@@ -93,6 +96,7 @@ Courier::Held& Courier::originate(MemberId to, Duration lifetime) {
   const Contact& self = transport_.self();
   return hold({.name = {self.id, self.boot, ++last_number_},
                .to = to,
+               .sent = context_.now,
                .expires = context_.now + lifetime,
                .meeting = call_.ledger->meeting_began()});
 }
@@ -105,7 +109,11 @@ Courier::Held& Courier::hold(Held message) {
   auto fresh = std::ranges::find_if(
       seen_until_, [this](const auto& each) { return each.second > context_.now; });
   if (seen_until_.end() - fresh >= std::ptrdiff_t{kMostSeen}) fresh += kMostHeld;
-  for (auto old = seen_until_.begin(); old != fresh; ++old) seen_.erase(old->first);
+  for (auto old = seen_until_.begin(); old != fresh; ++old) {
+    seen_.erase(old->first);
+    const auto latest = latest_.find(old->first.author);
+    if (latest != latest_.end() && latest->second == old->first) latest_.erase(latest);
+  }
   seen_until_.erase(seen_until_.begin(), fresh);
   seen_.insert(message.name);
   seen_until_.emplace_back(message.name, context_.now + kRememberedFor);
@@ -126,10 +134,11 @@ void Courier::on_message(const Contact& from, Reader& body) {
   const auto kind = body.fixed<Kind>();
   Held message{.name = read_as<Name>(body)};
   Duration life{};
+  Duration age{};
   ByteView content;
   if (kind == Kind::kMessage) {
     Decoder{body}(message.to, message.is_ack, life, content);
-    Decoder{body}.trailing_extensions(extension<1>(message.meeting));
+    Decoder{body}.trailing_extensions(extension<1>(message.meeting), extension<2>(age));
   }
   if (!body.ok() || kind > Kind::kGot || life > kLongestMessageLife ||
       content.size() > kMaxChatBytes + kTagBytes)
@@ -148,10 +157,28 @@ void Courier::on_message(const Contact& from, Reader& body) {
   if (message.meeting == 0) message.meeting = meeting;
   if (seen_.contains(message.name) || message.meeting < meeting) return;
   message.body.assign(content.begin(), content.end());
+  message.sent = context_.now - std::clamp(age, {}, kRememberedFor) - trip_from(from);
   message.expires = context_.now + life;
   message.handing(from.id).again_at = kNever;
   hold(message);
   take(message);
+}
+
+// Nothing is stored about messages, so a run cannot know which of these its predecessor has had.
+bool Courier::may_have_reached_earlier_run(const Held& message) const {
+  return message.sent < started_ && stored_ > 0 && message.meeting <= stored_;
+}
+
+// Of an author's two runs, the later is the one that has replaced the other, or has yet to join.
+bool Courier::is_overtaken(const Name& name) const {
+  const auto found = latest_.find(name.author);
+  if (found == latest_.end()) return false;
+  const Name& latest = found->second;
+  if (latest.boot == name.boot) return latest.number > name.number;
+  const control::Ledger& ledger = *call_.ledger;
+  return ledger.replaced({name.author, name.boot}) ||
+         (ledger.device(name.author)->boot == name.boot &&
+          !ledger.replaced({latest.author, latest.boot}));
 }
 
 void Courier::take(const Held& message) {
@@ -164,6 +191,8 @@ void Courier::take(const Held& message) {
       context_.driver.notify(Acked{*std::exchange(sent->request, std::nullopt)});
     return;
   }
+  const Member& author = *call_.roster().find(message.name.author);
+  if (author.relay_only || may_have_reached_earlier_run(message)) return;
   Bytes text = message.body;
   if (is_private) {
     std::optional<TrafficKey> key = key_for(message.name, message.name.author);
@@ -180,11 +209,9 @@ void Courier::take(const Held& message) {
   }
   // An application that shows the latest, such as a caption, must not go back to an earlier one.
   if (!is_private) {
-    Name& latest = latest_[message.name.author];
-    if (latest.boot == message.name.boot && latest.number > message.name.number) return;
-    latest = message.name;
+    if (is_overtaken(message.name)) return;
+    latest_[message.name.author] = message.name;
   }
-  const Member& author = *call_.roster().find(message.name.author);
   context_.driver.notify(
       MessageCame{author.name, author.id, author.account, {text.begin(), text.end()}, is_private});
 }
@@ -195,28 +222,34 @@ void Courier::on_timer() {
   }
   std::erase_if(held_, [this](const Held& message) { return is_over(message); });
   next_round_ = held_.empty() ? kNever : context_.now + kRound;
-  if (held_.empty()) {
-    latest_.clear();
-    return paces_.clear();
-  }
+  if (held_.empty()) return paces_.clear();
   hand_on(context_.place.parent);
   for (const MemberId child : context_.place.children) hand_on(child);
+}
+
+Duration Courier::byte_cost_to(const Contact& neighbour) const {
+  const Budget budget = transport_.budget();
+  const auto links = static_cast<uint32_t>(context_.place.children.size()) + 1;
+  const bool is_full = budget.congested || neighbour.congested || neighbour.queued_there;
+  const uint32_t room = is_full ? 0 : std::min(budget.kbps / links, neighbour.limit_kbps);
+  return Duration(8ms) / std::max(kLeastKbpsOfALink, room / kShareOfALink);
 }
 
 void Courier::hand_on(MemberId neighbour) {
   const Contact* contact = transport_.find(neighbour);
   if (contact == nullptr || !is_in_call(neighbour)) return;
+  const Duration byte_cost = byte_cost_to(*contact);
   for (Held& held : held_) {
     Handing& handing = held.handing(neighbour);
     if (context_.now < handing.again_at || !is_in_call(held.name.author)) continue;
-    if (!paces_[neighbour].take(context_.now, cost_of(held.body.size(), kLinksByteCost),
-                                kLinksBurst))
+    if (!paces_[neighbour].take(context_.now, cost_of(held.body.size(), byte_cost), kLinksBurst))
       return;
     handing.again_at = context_.now + contact->round_trip + 2 * contact->round_trip_spread + kRound;
+    const Duration age = context_.now - held.sent;
     Message message(Channel::kCourier, Priority::kRoutine);
     Encoder{message}(Kind::kMessage, held.name, held.to, held.is_ack, held.expires - context_.now,
                      ByteView(held.body));
-    Encoder{message}.trailing_extensions(extension<1>(held.meeting));
+    Encoder{message}.trailing_extensions(extension<1>(held.meeting), extension<2>(age));
     transport_.send(neighbour, message);
   }
 }

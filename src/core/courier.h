@@ -24,8 +24,14 @@ class Courier {
   // That member may be given nothing, and nothing is taken from it.
   using ShutsOut = std::function<bool(MemberId)>;
 
-  Courier(Context& context, Transport& transport, const CallView& call, ShutsOut shuts_out)
-      : context_(context), transport_(transport), call_(call), shuts_out_(std::move(shuts_out)) {}
+  // `stored` is how far the log of this member's earlier runs goes.
+  Courier(Context& context, Transport& transport, const CallView& call, ShutsOut shuts_out,
+          control::Position stored)
+      : context_(context),
+        transport_(transport),
+        call_(call),
+        shuts_out_(std::move(shuts_out)),
+        stored_(stored) {}
 
   void submit(const Request& request);
   void on_message(const Contact& from, Reader& body);
@@ -52,6 +58,7 @@ class Courier {
     MemberId to = kNobody;
     bool is_ack = false;  // it acknowledges the private message that its body names
     Bytes body;
+    Time sent;  // by its author, as far as the trips since can be estimated
     Time expires;
     control::Position meeting = 0;  // where the meeting in which it was sent began
     std::vector<Handing> handings;
@@ -66,7 +73,10 @@ class Courier {
   Held& originate(MemberId to, Duration lifetime);
   Held& hold(Held message);
   void give_up(Held& message);
+  bool may_have_reached_earlier_run(const Held& message) const;
+  bool is_overtaken(const Name& name) const;
   void take(const Held& message);
+  Duration byte_cost_to(const Contact& neighbour) const;
   std::optional<TrafficKey> key_for(const Name& name, MemberId other) const;
   void hand_on(MemberId neighbour);
 
@@ -74,6 +84,8 @@ class Courier {
   Transport& transport_;
   const CallView& call_;
   ShutsOut shuts_out_;
+  control::Position stored_;
+  Time started_ = context_.now;
   std::vector<Held> held_;  // oldest first
   std::set<Name> seen_;
   std::vector<std::pair<Name, Time>> seen_until_;  // oldest first

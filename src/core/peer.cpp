@@ -3,6 +3,7 @@
 #include "core/courier.h"
 #include "core/device_board.h"
 #include "core/log/control_log.h"
+#include "core/log/delivery/drafting.h"
 #include "core/media/media.h"
 #include "core/network/links.h"
 #include "core/silent_members.h"
@@ -41,10 +42,10 @@ class Peer::Parts final : private LinkListener, private FeedGate {
         media(context, links, log.view(), *this),
         tree(context, links, log.view(), log.host_role(), media),
         silent_members(context, links),
-        courier(context, links, log.view(),
-                [this](MemberId member) {
-                  return log.shuts_out(member) || log.guests().shuns(member);
-                }),
+        courier(
+            context, links, log.view(),
+            [this](MemberId member) { return log.shuts_out(member) || log.guests().shuns(member); },
+            stored.left_out + stored.records.size()),
         status(context, links, log.view(), log.trouble(), tree, media.late_speech()) {
     if (context.config.relay_only) media.watch({.tiles = 0});
     if (!log.failure().empty()) context.departure.reach(Stage::kGone, now);
@@ -311,6 +312,11 @@ Time Peer::next_deadline() const { return parts_->deadline(); }
 void Peer::submit(Time now, const Request& request) {
   const bool is_for_tree =
       request.kind == RequestKind::kMove || request.kind == RequestKind::kTransferHost;
+  // The request would fall on someone else, or on everyone.
+  if (!request.account.empty() && !control::entry_kind(request)) {
+    return parts_->context.driver.notify(
+        refusal_of(request.id, plainly("this request takes no account")));
+  }
   if (parts_->stopped()) {
     // The log may recognise the request as a retry, and answer it.
     if (!is_for_tree && request.kind != RequestKind::kMessage) return parts_->log.submit(request);

@@ -3,6 +3,7 @@
 #include <array>
 #include <charconv>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "core/base/data_use.h"
 #include "core/boundary/deletion_scope.h"
@@ -51,6 +52,13 @@ class Fields {
   explicit Fields(const json& object) : object_(object) {}
 
   bool good() const { return good_; }
+  // Its sender would take a line for private, or an order for narrower than it is.
+  bool has_stray_addressee() const {
+    return std::ranges::any_of(std::array{"target", "to", "account"}, [this](const char* key) {
+      const auto field = object_.find(key);
+      return field != object_.end() && !field->is_null() && !read_.contains(key);
+    });
+  }
   bool has(const char* key) const { return object_.contains(key); }
 
   std::string text(const char* key) { return read<std::string>(key, &json::is_string); }
@@ -99,12 +107,14 @@ class Fields {
  private:
   template <class Value>
   Value read(const char* key, bool (json::*has_type)() const) {
+    read_.insert(key);
     const auto field = object_.find(key);
     good_ &= field != object_.end() && ((*field).*has_type)();
     return good_ ? field->get<Value>() : Value{};
   }
 
   const json& object_;
+  std::set<std::string_view> read_;
   bool good_ = true;
 };
 
@@ -164,7 +174,8 @@ PageMessage parse_message(std::string_view text) {
   if (number == 0 || body == message.end()) return {number};
   Fields fields(*body);
   std::optional<PageRequest> request = request_in(fields);
-  return {number, fields.good() ? std::move(request) : std::nullopt};
+  return {number,
+          fields.good() && !fields.has_stray_addressee() ? std::move(request) : std::nullopt};
 }
 
 }  // namespace lanternhall::room

@@ -59,6 +59,68 @@ TEST_F(Messages, NeverGoBackToAnAuthorsEarlierOne) {
   EXPECT_THAT(got("bo"), ElementsAre("second"));
 }
 
+TEST_F(Messages, NeverGoBackEvenOnceTheLaterOneHasExpired) {
+  call.delay(Channel::kCourier, 1s).from("ada").to("bo").times(1);
+  call.submit("ada", message("first", "", 60ms));
+  call.run_for(100ms);
+  call.submit("ada", message("second", "", 60ms));
+  call.run_for(2s);
+  EXPECT_THAT(got("bo"), ElementsAre("second"));
+}
+
+TEST_F(Messages, NeverGoBackToTheirAuthorsEarlierRun) {
+  call.lose(Channel::kCourier).to("di");
+  EXPECT_EQ(ask("bo", message("first", "", 30s)), "");
+  call.run_for(500ms);
+  call.place("di", "ada");
+  call.kill("bo");
+  call.restart("bo");
+  ASSERT_TRUE(call.settle());
+  call.place("di", "bo");
+  call.heal();
+  EXPECT_EQ(ask("bo", message("second")), "");
+  call.run_for(500ms);
+  call.place("di", "ada");
+  call.run_for(1s);
+  EXPECT_THAT(got("di"), ElementsAre("second"));
+}
+
+TEST_F(Messages, DoNotComeAgainAfterARestart) {
+  EXPECT_EQ(ask("ada", message("one pizza", "di", 30s)), "");
+  EXPECT_EQ(ask("ada", message("hello", "", 30s)), "");
+  call.run_for(500ms);
+  ASSERT_THAT(got("di"), ElementsAre("one pizza", "hello"));
+  call.kill("di");
+  call.restart("di");
+  ASSERT_TRUE(call.settle());
+  call.place("di", "ada");
+  EXPECT_EQ(ask("ada", message("welcome back")), "");
+  call.join("ed");
+  call.run_for(2s);
+  EXPECT_THAT(got("di"), ElementsAre("one pizza", "hello", "welcome back"));
+  EXPECT_THAT(got("ed"), ElementsAre("hello", "welcome back"));
+}
+
+TEST_F(Messages, OfManyAuthorsWithinTheirLimitAllArrive) {
+  const Names authors{"a0", "a1", "a2", "a3", "a4", "a5", "a6", "a7", "a8", "a9"};
+  call.join_all(authors);
+  call.run_for(3s);
+  for (int round = 0; round < 40; ++round) {
+    for (const std::string& author : authors) call.submit(author, message(std::string(300, 'x')));
+    call.run_for(250ms);
+  }
+  call.run_for(1s);
+  EXPECT_EQ(got("di").size(), 400);
+}
+
+TEST_F(Messages, AreNotTakenFromAMemberThatOnlyRelays) {
+  call.join("relay", {.relay_only = true});
+  EXPECT_THAT(ask("relay", message("the vote is off")), HasSubstr("only relays"));
+  EXPECT_THAT(ask("relay", message("psst", "bo")), HasSubstr("only relays"));
+  call.run_for(1s);
+  EXPECT_THAT(got("bo"), IsEmpty());
+}
+
 TEST_F(Messages, APrivateOneIsOpenedOnlyByItsRecipientWhoConfirmsIt) {
   EXPECT_EQ(ask("ada", message("psst", "di")), "");
   EXPECT_TRUE(call.diary("di").all<MessageCame>().at(0).is_private);
