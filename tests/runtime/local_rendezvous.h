@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "core/gateway/protocol.h"
 #include "core/rendezvous/server.h"
 #include "runtime/fixtures.h"
 #include "runtime/keeper/service.h"
@@ -16,6 +17,8 @@ class LocalRendezvous {
       : server_(real_suite(), random_secret(), threads_.of_shard(0), max_calls) {
     threads_.set_handlers({[this](ServerThread& thread, const ServerThread::Arrival& arrival) {
       if (keeper::is_keeper_datagram(arrival.datagram)) return keeper_.handle(arrival);
+      if (const auto ask = gateway::read_datagram<gateway::PageAsk>(arrival.datagram))
+        return thread.send(arrival.from, gateway::as_datagram(gateway::PageAnswer{ask->nonce}));
       server_.handle_datagram(thread.loop().now(), arrival.from, arrival.datagram);
     }});
   }
