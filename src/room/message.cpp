@@ -56,7 +56,7 @@ class Fields {
   bool has_stray_addressee() const {
     return std::ranges::any_of(std::array{"target", "to", "account"}, [this](const char* key) {
       const auto field = object_.find(key);
-      return field != object_.end() && !field->is_null() && !read_.contains(key);
+      return field != object_.end() && !field->is_null() && *field != "" && !read_.contains(key);
     });
   }
   bool has(const char* key) const { return object_.contains(key); }
