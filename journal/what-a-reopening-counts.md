@@ -16,6 +16,10 @@ The rule is now stated once, in `recovery/reopening.h`: the new history has ever
 
 The cost is that a reopener who restarts must gather again, also from those who came and left. Their folders still have the events.
 
+## How it is checked
+
+The model `reopening.pml` has holders who hand over a part or answer from another folder, and a demotion at any entry. The simulator's checker reports any unforced reopening that lacks an event which a known member holds, and no longer excuses a gap unless a reopening was forced. `search --losses` draws stalls, leaves, empty folders and demoted moderators.
+
 ## Which answer counts
 
 A folder can speak only for what was done from it. So an answer counts if it comes from the run that last joined, or from a log that reaches that join.

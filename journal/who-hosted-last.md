@@ -24,7 +24,7 @@ The memory is the third witness. It outlasts the process and the disk, and a ser
 The meeting then does not reopen unasked, which is the cost: a moderator must press the button, and force it if a former member is absent.
 The notes are filed under the server's key, so a server with a new key has none either, and its reopening waits for every former member however soon it is back.
 
-The notes take one page for the whole server, so 112 calls have a place at once. A call whose place was taken is told since when nobody has written there, which is still exact unless another call elected a host in that place during the silence.
+The notes take one page for the whole server, so 112 calls have a place at once. The oldest note gives way, and a call without one is told when that note was written. [The first design](bugs/reopenings-displace-each-others-notes.md) failed on a busy server.
 
 The note names a member, and not a term. A term would be satisfied by a log that has the visitor's first entry and none of his lines.
 

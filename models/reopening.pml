@@ -3,7 +3,8 @@
  * Three members each have a log, of which they know a prefix to be committed. Hosts come and go, and
  * a host may log a member's leave. Then the server's log is cut short. The server knows that, or else
  * goes on and may grant a term again. Any of the members are present at the reopening, and the others
- * return later. authority.pml has who may reopen, and taking_back.pml what members do if the call has
+ * return later. One who is present may hand over only a part of its log, or come with an empty
+ * folder. A member may have been demoted without knowing it. authority.pml has who may reopen, and taking_back.pml what members do if the call has
  * gone on without a kick of theirs.
  *
  * Each WITHOUT_ switch takes one rule out, and must break a promise.
@@ -55,6 +56,21 @@
 #else
 #define WAITING_FOR_FORMER_MEMBERS 1
 #endif
+#ifdef WITHOUT_COUNTING_WHAT_IS_HELD
+#define COUNTING_WHAT_IS_HELD 0
+#else
+#define COUNTING_WHAT_IS_HELD 1
+#endif
+#ifdef WITHOUT_ASKING_FOR_THE_LAST_FOLDER
+#define ASKING_FOR_THE_LAST_FOLDER 0
+#else
+#define ASKING_FOR_THE_LAST_FOLDER 1
+#endif
+#ifdef WITHOUT_RIGHTS_FROM_THE_DRAFT
+#define RIGHTS_FROM_THE_DRAFT 0
+#else
+#define RIGHTS_FROM_THE_DRAFT 1
+#endif
 #ifdef WITHOUT_SKIPPING_INDEXES
 #define SKIPPED 0
 #else
@@ -79,7 +95,7 @@ bit has_lost, is_in_doubt, has_forked_unseen;
     (entry[a].term > entry[b].term || entry[a].term == entry[b].term && entry[a].position > entry[b].position)
 #define offer(m) (GATHERING_WHAT_IS_UNCONFIRMED -> log[m] : settled[m])
 
-hidden byte m, at, given, newest, confirmed;
+hidden byte m, at, given, newest, confirmed, whole, known, named;
 
 inline write() {
   written++;
@@ -155,6 +171,40 @@ inline ask_to_reopen(reopener, present) {
   skip
 }
 
+/* Everyone has answered. But the holder has handed over all but its last `lacking` entries, or has
+ * answered from another folder, which has a copy of the reopener's log. */
+inline gather_from(reopener, holder, lacking, is_other_folder) {
+  whole = log[holder]; known = settled[holder];
+  m = lacking;
+  do
+  :: m > 0 ->
+     m--;
+     settled[holder] = (settled[holder] == log[holder] -> entry[log[holder]].parent : settled[holder]);
+     log[holder] = entry[log[holder]].parent
+  :: else -> break
+  od;
+  log[holder] = (is_other_folder -> log[reopener] : log[holder]);
+  settled[holder] = (is_other_folder -> settled[reopener] : settled[holder]);
+  named = (is_other_folder -> log[holder] : whole);
+  reopen(reopener, 7);
+  log[holder] = whole; settled[holder] = known;
+  /* 8. Unless it is forced, the new history has every event that any member on the list holds. */
+  assert(COUNTING_WHAT_IS_HELD && is_newer(named, newest) ||
+         ASKING_FOR_THE_LAST_FOLDER && is_other_folder || !loses_events)
+}
+
+/* Any acknowledged entry may be the reopener's demotion. */
+inline force(reopener, present) {
+  reopen(reopener, present);
+  known = (RIGHTS_FROM_THE_DRAFT -> newest : log[reopener]);
+  for (m : 0 .. MEMBERS - 1) {
+    /* 9. A reopener who goes on has seen every demotion that the server or anyone present holds. */
+    assert(has_forked_unseen || !has(present, m) ||
+           ((entry[log[m]].ancestors | entry[stored].ancestors) & acknowledged & ~entry[known].ancestors) == 0)
+  }
+  skip
+}
+
 #define STEPS_OF(one) \
   :: d_step { !is_in_doubt && host != one && written < ENTRIES && holds(stored, settled[one]) -> \
               host = one; last_host = one; term++; tag++; log[one] = stored; write() } \
@@ -170,6 +220,10 @@ inline ask_to_reopen(reopener, present) {
   :: d_step { is_in_doubt -> ask_to_reopen(one, 1 << one) } \
   :: d_step { is_in_doubt -> ask_to_reopen(one, 1 << one | 1 << (one + 1) % MEMBERS) } \
   :: d_step { is_in_doubt -> reopen(one, 7); salvage_untagged((one + 1) % MEMBERS) } \
+  :: d_step { is_in_doubt -> gather_from(one, (one + 1) % MEMBERS, 1, 0) } \
+  :: d_step { is_in_doubt -> gather_from(one, (one + 1) % MEMBERS, 2, 0) } \
+  :: d_step { is_in_doubt -> gather_from(one, (one + 1) % MEMBERS, 0, 1) } \
+  :: d_step { is_in_doubt -> force(one, 1 << one | 1 << (one + 1) % MEMBERS) } \
   /* Unasked, with only those present whom its own log lists. */ \
   :: d_step { is_in_doubt && log[one] && (last_host == one || !HEARING_THE_SERVER) -> \
               reopen(one, 7 & ~entry[log[one]].gone); \

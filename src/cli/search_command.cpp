@@ -17,6 +17,7 @@ struct SearchOptions {
   std::optional<uint32_t> call;
   bool pages = false;
   bool meetings = false;
+  bool losses = false;
   CouncilOption council;
   FleetOptions fleet;
 };
@@ -25,10 +26,12 @@ int search(const SearchOptions& options) {
   sim::Fleet fleet = sim::search_fleet(
       options.seed, options.calls,
       program_word() + " search" + options.council.words() + (options.pages ? " --pages" : "") +
-          (options.meetings ? " --meetings" : ""),
+          (options.meetings ? " --meetings" : "") + (options.losses ? " --losses" : ""),
       options.fleet.telling(), options.council.given,
       options.pages ? sim::Clients::kWithPages : sim::Clients::kPrograms,
-      options.meetings ? sim::Family::kMeetings : sim::Family::kFaults);
+      options.meetings ? sim::Family::kMeetings
+      : options.losses ? sim::Family::kLosses
+                       : sim::Family::kFaults);
   if (options.call) fleet.calls = {*options.call};
   return options.fleet.run(std::move(fleet));
 }
@@ -52,6 +55,10 @@ void add_search_command(CLI::App& app, int& exit_code) {
   command->add_flag("--pages", options->pages, "Some or all members are browsers' tabs");
   command->add_flag("--meetings", options->meetings,
                     "Draw ends of meetings, long sleeps and long outages instead of short faults");
+  command
+      ->add_flag("--losses", options->losses,
+                 "Draw a lone server's losses and the reopenings after them instead")
+      ->excludes("--meetings", "--council");
   options->fleet.declare(*command, call);
   command->callback([options, &exit_code] { exit_code = search(*options); });
 }

@@ -162,6 +162,7 @@ Reason Status::why_disconnected() const {
     return {Cause::kNotHeard, "this peer hears the call, but is not heard"};
   }
   if (is_overdue(call_.chat_waits_since)) {
+    if (Reason awaited = trouble_.awaited(); !awaited.empty()) return awaited;
     return "this peer's chat gets no answer: the call's disks or paths are slow, or it is flooded";
   }
   return "the call is split, and the host is in another part, which this peer cannot join";

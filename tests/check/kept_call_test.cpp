@@ -75,6 +75,28 @@ TEST_F(KeptCall, DeletedEventsMayBeForgottenButNoLaterOnes) {
   EXPECT_EQ(violations(), (Counts{{"gap", 1}}));
 }
 
+class AReopeningWithoutAnEvent : public KeptCall {
+ protected:
+  void reopen(std::string_view how) {
+    join_p3_at(1);
+    observer.on_event(now, 3, Applied{.index = 2, .kind = EventKind::kLeave, .from = name(1)});
+    observer.on_keeper_forgot(now);
+    observer.requested(now, kModerator,
+                       {.id = 1, .kind = RequestKind::kReopen, .target = std::string(how)});
+    observer.on_event(now, kModerator, Forgotten{.first = 2, .last = 9, .by_reopening = true});
+  }
+};
+
+TEST_F(AReopeningWithoutAnEvent, IsALossIfAKnownMemberHoldsIt) {
+  reopen({});
+  EXPECT_EQ(violations(), (Counts{{"acked_lost", 1}}));
+}
+
+TEST_F(AReopeningWithoutAnEvent, IsNoLossIfItWasForced) {
+  reopen(kForce);
+  EXPECT_EQ(violations(), Counts{});
+}
+
 TEST_F(KeptCall, OnlyALossOrAReopenThatWasNotRefusedAccountsForASkipAndOnlyForOne) {
   uint64_t index = 1;
   join_p3_at(index);

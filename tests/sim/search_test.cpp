@@ -70,6 +70,17 @@ TEST(Search, ASeededSliceOfMeetingsLetsNothingAcrossAndDividesNobody) {
   }
 }
 
+TEST(Search, ASeededSliceOfReopeningsLosesNothingUnforced) {
+  const Fleet fleet = search_fleet(1, 100, "lanternhall search --losses", Telling::kSilent, {},
+                                   Clients::kPrograms, Family::kLosses);
+  const FleetOutcome outcome = run_fleet(fleet, kThreads, 5);
+
+  EXPECT_EQ(outcome.failures.describe(fleet.replay), "");
+  for (const char* mishap :
+       {"restored", "emptied", "stall", "leave", "empty_folder", "demoted", "forced"})
+    EXPECT_GT(outcome.run.results.paths.at(fmt::format("losses.{}", mishap)), 20U) << mishap;
+}
+
 // In this call, a kick waits through an outage for a member who has restarted, and then lapses.
 TEST(Search, AMemberWhoseKickLapsesIsGivenTheTextOfItsChat) {
   Fleet fleet = search_fleet(99103, 946, "lanternhall search --meetings", Telling::kSilent, {},

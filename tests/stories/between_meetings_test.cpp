@@ -268,8 +268,9 @@ TEST_P(BetweenMeetings, AStrangerWhoFindsNobodyGetsNoChatHoweverSoonHeComes) {
   meet({"ada"});
   call.run_for(1s);
   call.kill("ada");
+  const Time crashed = call.now();
   call.join("stranger");
-  say(call, "stranger", "hello");
+  say(call, "stranger", "hello", crashed + kVisitorsWait - call.now());
   call.join("second");
   for (const char* name : {"stranger", "second"})
     EXPECT_THAT(call.chats(name), ElementsAre("hello")) << name;

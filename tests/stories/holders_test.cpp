@@ -208,6 +208,39 @@ TEST(AnUnaskedReopening, WaitsForAHolderWhoStalls) {
   EXPECT_EQ(call.chats("ada").size(), kManyLines + 1);
 }
 
+// The folder from which she hosted last is lost, and only the server's note tells of it.
+TEST(AReopenerOnAnOlderDevice, WaitsForTheOneThatHostedLast) {
+  Story call(with_a_lone_server());
+  call.join("ada");
+  call.kill("ada");
+  call.run_for(12s);
+  call.restart("ada");
+  say(call, "ada", "carried");
+  call.kill("ada", DiskFate::kOld);
+  suffer(call, Loss::kLogs);
+  call.restart("ada");
+  expect_it_to_wait(call, ask_when_told(call, "ada"), {"ada"});
+}
+
+TEST(AMemberWhoseLogHasForked, IsNotLoggedAsJoining) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    call.join_all({"ada", "bo"});
+    leave_in_turn(call, {"ada"});
+    say(call, "bo", "lost");
+    leave_in_turn(call, {"bo"});
+    suffer(call, Loss::kLogs);
+    call.restart("ada");
+    reopen_without(call, "ada", {"bo"});
+    call.run_for(40s);
+    const size_t events = call.diary("ada").all<Applied>().size();
+    call.restart("bo");
+    ASSERT_TRUE(call.run_until([&] { return !call.is_up("bo"); }));
+    EXPECT_EQ(call.diary("bo").all<JoinRefused>().at(0).cause, Cause::kForked);
+    call.run_for(1s);
+    EXPECT_EQ(call.diary("ada").all<Applied>().size(), events);
+  });
+}
+
 TEST(AnAskedReopening, WaitsForGuestsWhoLeftBeforeTheInviteWasReplaced) {
   Story call(with_a_lone_server());
   call.join_all({"ada", "bo", "cy"});

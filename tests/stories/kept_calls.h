@@ -8,6 +8,10 @@ inline Setting kept_by_servers(uint64_t seed = 1) {
   return {.seed = seed, .council = CouncilPolicy::kServers};
 }
 
+// Until a call has the rules of 0.6.1, a guest who finds its meeting gone silent at a lone server
+// gets no answer until 10 s after that, and its line then goes in with its next try.
+inline constexpr Duration kVisitorsWait = 11s;
+
 inline void say(Story& call, const std::string& who, const std::string& text,
                 Duration within = 6s) {
   EXPECT_EQ(call.await(call.chat(who, text), within), Answer::kAcked) << who << ": " << text;

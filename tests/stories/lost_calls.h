@@ -54,6 +54,7 @@ inline Names awaited_by(const Story& call, const std::string& who) {
 
 // A story itself sends no more requests for someone who was kicked.
 inline Ticket submit_though_kicked(Story& call, const std::string& who, Request request) {
+  if (call.is_active(who)) return call.submit(who, request);
   request.id = call.diary(who).events.size() + 1000;
   call.tell(who, [&](Peer& peer, Time now) { peer.submit(now, request); });
   return {who, request.id};

@@ -137,7 +137,7 @@ TEST_P(Reopening, EventsThatOnlyTheHostsDiskHoldsAreUploadedToo) {
   say(call, "bo", "two", 15s);
   for (const char* name : {"ada", "bo"}) call.kill(name);
   call.restart("cy");
-  say(call, "cy", "three", 10s);
+  say(call, "cy", "three", kVisitorsWait);
   EXPECT_EQ(call.chats("cy").size(), kLines + 3);
 }
 
@@ -152,7 +152,7 @@ TEST_P(Reopening, AHostThatJoinedLateFirstFetchesWhatTheOthersHold) {
   say(call, "bo", "two", 15s);
   for (const char* name : {"ada", "bo", "di"}) call.kill(name);
   call.restart("cy");
-  say(call, "cy", "three", 10s);
+  say(call, "cy", "three", kVisitorsWait);
   EXPECT_EQ(call.chats("cy").size(), kLines + 3);
 }
 

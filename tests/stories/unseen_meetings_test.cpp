@@ -1,5 +1,6 @@
 // A lone server loses events of which the moderator who reopens the call has never heard.
 
+#include "core/keeper/wire/authority.h"
 #include "stories/lost_calls.h"
 
 namespace lanternhall::story {
@@ -208,8 +209,10 @@ class AVisitWithinTenSeconds : public testing::TestWithParam<std::tuple<bool, ui
 
 TEST_P(AVisitWithinTenSeconds, IsAnsweredAtOnceAndNotLostToAnUnaskedReopening) {
   const std::string visitor = std::get<0>(GetParam()) ? "stranger" : "bo";
-  const Setting setting{
-      .video_kbps = 0, .council = CouncilPolicy::kServers, .servers = std::get<1>(GetParam())};
+  const Setting setting{.video_kbps = 0,
+                        .council = CouncilPolicy::kServers,
+                        .servers = std::get<1>(GetParam()),
+                        .finalised = true};
   play_unchecked(setting, [&](Story& call) {
     call.join_all({"ada", "bo"});
     leave_in_turn(call, {"bo"});
@@ -235,6 +238,36 @@ TEST_P(AVisitWithinTenSeconds, IsAnsweredAtOnceAndNotLostToAnUnaskedReopening) {
 INSTANTIATE_TEST_SUITE_P(Any, AVisitWithinTenSeconds,
                          testing::Combine(testing::Bool(), testing::Values(1U, 3U),
                                           testing::Bool()));
+
+// The meeting's moderator may run release 0.6.0, which would reopen within 10 s without asking who
+// has hosted since. The visitor is a guest, or the owner at its first join.
+TEST(AVisitorToACallUnderTheLastRules, IsAnsweredOnlyWhenItIsTooLateForThat) {
+  for (const bool is_owner : {false, true}) {
+    play_unchecked(with_a_lone_server(), [&](Story& call) {
+      const Secret owner{7};
+      Deed deed;
+      call.outfit([&](PeerConfig& config) {
+        const CipherSuite& suite = *config.suite;
+        if (config.name == "ada")
+          deed = {suite.signing_key(owner).key,
+                  suite.member_id(suite.signing_key(config.identity).key)};
+        config.owner = deed.owner;
+        config.deed = keeper::id_of(suite, deed);
+        if (config.name == "visitor" && is_owner) config.identity = owner;
+      });
+      call.join_all({"ada", "bo"});
+      call.run_for(3s);
+      call.partition({"ada", "bo"});
+      const Time cut = call.now();
+      call.join("visitor");
+      const Ticket line = call.chat("visitor", "carried");
+      call.run_for(cut + 9s - call.now());
+      EXPECT_EQ(call.answer(line), Answer::kNone);
+      EXPECT_THAT(last_reason(call, "visitor"), HasSubstr("wait for up to 10 s"));
+      EXPECT_EQ(call.await(line, 2s), Answer::kAcked);
+    });
+  }
+}
 
 // Ada's line is in no log but her own when she crashes, and Bo's takes its place.
 class ACrashedHost : public testing::TestWithParam<std::pair<uint32_t, Duration>> {};

@@ -115,6 +115,7 @@ bool LogRules::is_behind(NodeId node) const {
 void LogRules::on_request(NodeId node, const Request& request) {
   if (request.kind == RequestKind::kReopen) {
     nodes_[node].reopen_requests.insert(request.id);
+    if (request.target == kForce) nodes_[node].forcing.insert(request.id);
     ++reopenings_due_;
   }
   const std::optional<EventKind> kind = event_kind_of(request.kind);
@@ -170,6 +171,7 @@ void LogRules::on_forgotten(NodeId node, const Forgotten& forgotten) {
         skips_.insert(forgotten.last).second && !skips_.contains(forgotten.first - 1);
     const bool has_cause = !is_first || reopenings_due_ > 0;
     if (is_first && has_cause) --reopenings_due_;
+    if (is_first) check_reopening(node, forgotten);
     // What it skips must have been lost, and no new event may take a lost one's index.
     if (const auto used = log_.lower_bound(std::max(forgotten.first, lost_through_ + 1));
         (used != log_.end() && used->first <= forgotten.last) || !has_cause)
@@ -180,7 +182,8 @@ void LogRules::on_forgotten(NodeId node, const Forgotten& forgotten) {
     return;
   }
   state.has_skipped = true;
-  if (forgotten.last > std::max({deleted_through_, lost_through_, state.first_join_index})) {
+  if (forgotten.last >
+      std::max({deleted_through_, may_have_gaps() ? lost_through_ : 0, state.first_join_index})) {
     call_.violated(Violation::kGap, node, "was not given index {}, which it is owed",
                    forgotten.last);
   }
@@ -190,6 +193,30 @@ void LogRules::on_forgotten(NodeId node, const Forgotten& forgotten) {
   check_sequence(node, forgotten.first);
   state.last_index = forgotten.last;
   state.highest_index = std::max(forgotten.last, state.highest_index.value_or(0));
+}
+
+// The reopener reports a gap that it bridges before it reports the skip.
+bool LogRules::may_have_gaps() const {
+  return was_forced_ || !call_.is_kept_by_servers() ||
+         std::ranges::any_of(nodes_,
+                             [](const NodeState& state) { return !state.forcing.empty(); }) ||
+         std::ranges::any_of(call_.members, [](const Member& one) { return one.kicked; });
+}
+
+void LogRules::check_reopening(NodeId node, const Forgotten& skip) {
+  bool is_forced = false;
+  for (NodeState& state : nodes_) is_forced |= !std::exchange(state.forcing, {}).empty();
+  was_forced_ |= is_forced;
+  for (NodeId holder = 0; holder < call_.nodes() && !is_forced; ++holder) {
+    const NodeState& state = nodes_[holder];
+    const Member& member = call_.members[holder];
+    if (state.first_join_index >= skip.first || member.kicked || member.lacks_its_folder ||
+        state.highest_index < skip.first || state.highest_index >= skip.last)
+      continue;
+    call_.violated(Violation::kAckedLost, node,
+                   "reopened unforced without index {}, which {} holds",
+                   state.highest_index.value_or(0), member.name);
+  }
 }
 
 void LogRules::check_sequence(NodeId node, uint64_t index) {
@@ -302,6 +329,7 @@ void LogRules::on_acked(NodeId node, const Acked& acked) {
 }
 
 void LogRules::on_refused(NodeId node, const Refused& refused) {
+  if (!refused.may_have_applied) nodes_[node].forcing.erase(refused.request);
   if (nodes_[node].reopen_requests.erase(refused.request) > 0 && !refused.may_have_applied &&
       reopenings_due_ > 0)
     --reopenings_due_;

@@ -12,7 +12,8 @@ namespace lanternhall::check {
 
 // Compares what peers apply with each other, and with what was requested and acknowledged. It
 // reports the violations `order`, `gap` and `acked_lost`, and requests that were applied twice. An
-// index must name one event, in every history.
+// index must name one event, in every history. A reopening that nobody forced must keep every event
+// that a member whom its log knows still holds.
 class LogRules {
  public:
   explicit LogRules(CallState& call) : call_(call) {}
@@ -89,9 +90,12 @@ class LogRules {
     std::vector<uint8_t> silenced;
     std::map<RequestId, Pending> pending;
     std::set<RequestId> reopen_requests;
+    std::set<RequestId> forcing;  // those of them that force the next reopening
   };
 
   bool has_lost_two_disks(const Acknowledged& acked) const;
+  bool may_have_gaps() const;
+  void check_reopening(NodeId node, const Forgotten& skip);
   void check_sequence(NodeId node, uint64_t index);
   void record_first(NodeId node, uint64_t index, const Entry& entry, bool needs_no_request);
   bool is_withdrawn_by_restart(NodeId author, const Entry& entry);
@@ -110,6 +114,7 @@ class LogRules {
   uint64_t lost_through_ = 0;  // by the keeper
   // Each loss of the keeper's, and each `reopen` that was not refused, accounts for one skip.
   size_t reopenings_due_ = 0;
+  bool was_forced_ = false;   // any reopening so far
   std::set<uint64_t> skips_;  // the last index of each
 };
 

@@ -205,7 +205,7 @@ void ControlLog::poll_roles() {
   if (!role_.leader()) doorstep_.follow_keepers_door();
   leadership_.poll_elections();
   if (role_.is_stopped()) return;
-  joiner_.join_only_after(keeper_election_.forks().unchecked_end());
+  joiner_.join_only_after(keeper_election_.forks().needed_at_host());
   guests_.doubt_hearsay(keeper_election_.holds_out());
   if (!role_.leader()) {
     joiner_.poll(alarm_);

@@ -1,6 +1,7 @@
 #include "core/log/diagnosis.h"
 
 #include "core/log/replica/access_list.h"
+#include "core/log/replication/unseen_visit.h"
 
 namespace lanternhall::control {
 
@@ -19,6 +20,10 @@ Reason Diagnosis::awaited() const {
            "for a member who has. To join without them, leave, delete state.db* from it, keep the "
            "identity, and wait 30 s";
   }
+  if (role_.leader() && may_be_reopened_unseen(replica_, role_.leader()->replication()))
+    return plainly(
+        "chat and orders wait for up to 10 s, in case the meeting that has just fallen silent "
+        "comes back");
   // The keeper learns that a visitor was admitted only when its join is stored, so its refusal
   // until then is not reported.
   if (guests_.table().reception == Reception::kAdmitted && keeper_election_.is_kept_at_door())

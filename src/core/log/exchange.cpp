@@ -98,6 +98,11 @@ bool Exchange::handle(const Contact& from, const SnapshotPart& part) {
 }
 
 bool Exchange::handle(const Contact& from, const Canvass& canvass) {
+  // It could not read this log, and release 0.6.0 would reopen the call without it.
+  if (rules_of(canvass.release) < replica_.whole_ledger().rules()) {
+    replica_.post.send(from.id, TurnedAway{Verdict::kOutdated});
+    return true;
+  }
   Holdings holdings = fetch_server_.answer(from.id, canvass);
   holdings.stamp = canvass.stamp;
   holdings.joined_elsewhere = has_joined_elsewhere(replica_);

@@ -288,6 +288,11 @@ std::string meetings_scenario(uint64_t seed, std::optional<CouncilPolicy> counci
   const CouncilPolicy drawn =
       random.chance(0.3) ? CouncilPolicy::kMembers : CouncilPolicy::kServers;
   const int servers = random.chance(0.5) ? 1 : 3;
+  return small_call_scenario(random.next() >> 1, council.value_or(drawn), servers, clients);
+}
+
+std::string small_call_scenario(uint64_t seed, CouncilPolicy council, int servers,
+                                Clients clients) {
   return fmt::format(R"(name = "drawn"
 council = "{}"
 servers = {}
@@ -308,8 +313,7 @@ chat_per_min = 0
 orders_per_min = 0
 pages = {}
 )",
-                     word_for(council.value_or(drawn)), servers, random.next() >> 1,
-                     clients == Clients::kWithPages ? 0.6 : 0);
+                     word_for(council), servers, seed, clients == Clients::kWithPages ? 0.6 : 0);
 }
 
 std::optional<std::string> play_meetings(SimulatedCall& call, uint64_t seed,

@@ -5,7 +5,9 @@
 
 namespace lanternhall::sim {
 
-// A scenario file of one small call with no events, for play_meetings() to go on from.
+// A scenario file of one small call with no events.
+std::string small_call_scenario(uint64_t seed, CouncilPolicy council, int servers, Clients clients);
+// Draws such a file, for play_meetings() to go on from.
 std::string meetings_scenario(uint64_t seed, std::optional<CouncilPolicy> council, Clients clients);
 
 // Steers that call for the ends of meetings: orders to end, long sleeps and outages, restarted

@@ -8,6 +8,7 @@
 #include "scenario/file/parser.h"
 #include "scenario/file/words.h"
 #include "sim/search/convergence.h"
+#include "sim/search/random_losses.h"
 #include "sim/search/random_meetings.h"
 #include "sim/search/random_scenario.h"
 
@@ -39,15 +40,15 @@ CallOutcome play_drawn_call(uint64_t seed, uint64_t number, Telling telling,
   return outcome;
 }
 
-CallOutcome play_drawn_meetings(uint64_t seed, uint64_t number, Telling telling,
-                                std::optional<CouncilPolicy> council, Clients clients) {
-  const std::string text = meetings_scenario(scenario::derive(seed, {number}), council, clients);
+// Plays a call of that file by hand.
+CallOutcome play_steered_call(const std::string& text, uint64_t number, Telling telling,
+                              const auto& steer) {
   if (telling != Telling::kSilent) fmt::print("{}\n", text);
   const scenario::Scenario drawn = scenario::parse(text, "the drawn scenario");
   const scenario::CallPlan plan(drawn, {.index = number});
   check::Results paths;
-  CallOutcome outcome = play_call(
-      plan, telling, [&](SimulatedCall& call) { return play_meetings(call, drawn.seed, paths); });
+  CallOutcome outcome =
+      play_call(plan, telling, [&](SimulatedCall& call) { return steer(call, drawn.seed, paths); });
   outcome.results.merge(paths);
   return outcome;
 }
@@ -68,8 +69,12 @@ Fleet search_fleet(uint64_t seed, uint64_t calls, std::string_view command, Tell
     return fmt::format("{} {}", start, number);
   };
   fleet.play = [=](uint64_t number) {
-    const auto play = family == Family::kMeetings ? play_drawn_meetings : play_drawn_call;
-    return play(seed, number, telling, council, clients);
+    if (family == Family::kFaults) return play_drawn_call(seed, number, telling, council, clients);
+    const uint64_t own = scenario::derive(seed, {number});
+    return family == Family::kLosses
+               ? play_steered_call(losses_scenario(own, clients), number, telling, play_losses)
+               : play_steered_call(meetings_scenario(own, council, clients), number, telling,
+                                   play_meetings);
   };
   return fleet;
 }

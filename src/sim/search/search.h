@@ -5,8 +5,9 @@
 
 namespace lanternhall::sim {
 
-// A tangle of short faults within one meeting, or a few meetings with long faults between them.
-enum class Family : uint8_t { kFaults, kMeetings };
+// A tangle of short faults within one meeting, a few meetings with long faults between them, or a
+// server that loses the call.
+enum class Family : uint8_t { kFaults, kMeetings, kLosses };
 
 // Calls that each draw their own scenario, play it, heal, and must then converge. In the report,
 // each kind of fault is one event. `command` is how a user would start a search. With no

@@ -58,7 +58,8 @@ struct ServerContext {
   const Time started = now;
   const std::shared_ptr<HostWatch::Memory> memory =
       config.memory ? config.memory : std::make_shared<HostWatch::Memory>();
-  HostWatch host_watch{suite, config.secret, memory->at(shard), is_lone(), now};
+  HostWatch host_watch{suite,     config.secret, memory->at(shard),
+                       is_lone(), now,           [this] { return era(); }};
   Journal journal;
   Records records{suite, journal, now, seed};
   const Notary notary{suite, config.secret};

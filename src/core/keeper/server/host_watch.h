@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "core/base/shards.h"
 #include "core/crypto/cipher_suite.h"
 #include "core/keeper/wire/types.h"
@@ -23,13 +25,16 @@ class HostWatch {
     uint64_t keeper = 0;  // a hash of its key
     Time since;
     Time until;
+    // When the last note of the present era that has given way was written. No call that was lost
+    // before this era had such a note, so it moves `since` only at the next start or loss.
+    Time given_way;
     std::array<Note, 7> places;
   };
   // It fits one page, and begins as zeroes. Later releases read it, so its layout must not change.
   using Memory = std::array<Notes, kShards>;
 
   HostWatch(const CipherSuite& suite, const Secret& keeper_secret, Notes& notes, bool is_lone,
-            Time now);
+            Time now, std::function<Run()> era);
 
   // Call this whenever the server is polled.
   void go_on(Time now) { notes_.until = now; }
@@ -39,13 +44,15 @@ class HostWatch {
 
  private:
   uint64_t hash_of(ByteView bytes) const { return suite_.short_hash(key_, bytes); }
-  Note& place_of(uint64_t call) const {
-    return notes_.places[static_cast<size_t>(call % notes_.places.size())];
-  }
+  Note* find(uint64_t call) const;
+  Note& make_room(Time now);
 
   const CipherSuite& suite_;
   Secret key_;
   Notes& notes_;
+  std::function<Run()> era_;
+  std::optional<Run> noted_in_;  // the era of this run's last note
+  Time first_noted_;             // in that era and run
 };
 
 }  // namespace lanternhall::keeper

@@ -57,6 +57,14 @@ std::optional<LogMark> ForkCheck::unchecked_end() const {
   return LogMark{replica_.settled(), replica_.store.tag_at(replica_.settled())};
 }
 
+std::optional<LogMark> ForkCheck::needed_at_host() const {
+  if (is_pending()) return unchecked_end();
+  if (!is_unchecked() || replica_.leader.is_self() || replica_.held_at_start.position == 0)
+    return std::nullopt;
+  const Position last = catch_up_.first_of_last_leaves().value_or(replica_.settled() + 1) - 1;
+  return LogMark{last, replica_.store.tag_at(last)};
+}
+
 std::vector<std::string> ForkCheck::lost_kicks() const {
   const std::optional<std::set<MemberId>>& kicked_there = catch_up_.kicked_there();
   std::vector<std::string> names;
@@ -100,8 +108,10 @@ bool ForkCheck::may_take_back() const {
 }
 
 bool ForkCheck::appeal(std::optional<Verdict> verdict) {
-  if (!(verdict == Verdict::kForked ? needs_keeper() : is_pending()) && !may_take_back())
-    return false;
+  const bool is_in_doubt = !verdict                      ? is_unchecked()
+                           : verdict == Verdict::kForked ? needs_keeper()
+                                                         : is_pending();
+  if (!is_in_doubt && !may_take_back()) return false;
   appealed_at_ = std::min(appealed_at_, replica_.now());
   if (verdict) appealed_ = verdict;
   return true;

@@ -21,7 +21,10 @@ class ForkCheck {
   bool is_pending() const;
   // Whether that member's word must wait for the comparison, since this log has kicked it.
   bool doubts(MemberId member) const;
+  // The end of this log while is_pending().
   std::optional<LogMark> unchecked_end() const;
+  // What a host's log must have for this peer to join it. Only the keeper's log can waive that.
+  std::optional<LogMark> needed_at_host() const;
   // Call this after a reading that did not continue this log. Returns true if the keeper's log must
   // be read again from further back.
   bool begins_to_seek_fork();
@@ -40,9 +43,9 @@ class ForkCheck {
   // The keeper would let this moderator replace its branch.
   bool may_take_back() const;
 
-  // Call this when a member has turned this peer away. That member may be on a branch that has lost
-  // one of this log's kicks, or only its last leaves. Returns true if the keeper will be asked
-  // before the refusal is accepted.
+  // Call this when a member has turned this peer away. That member may have been replaced as host,
+  // or be on a branch that has lost one of this log's kicks, or only its last leaves. Returns true
+  // if the keeper will be asked before the refusal is accepted.
   bool appeal(std::optional<Verdict> verdict);
   bool has_appealed() const { return appealed_at_ != kNever; }
   // Returns the appealed verdict, once the keeper has confirmed it or has failed to answer.

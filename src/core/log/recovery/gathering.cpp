@@ -56,9 +56,10 @@ bool Gathering::canvass(Alarm& alarm) {
     awaits_any |=
         now - std::max(contact.last_heard, began_ - kIdlePatience + kPatience) < kIdlePatience;
     if (now < due_) continue;
-    replica_.post.send(contact.id,
-                       Canvass{replica_.stamp(), promotions_of(replica_.id(), draft_.ledger(),
-                                                               *replica_.context.config.suite)});
+    replica_.post.send(contact.id, Canvass{replica_.stamp(),
+                                           promotions_of(replica_.id(), draft_.ledger(),
+                                                         *replica_.context.config.suite),
+                                           this_release()});
   }
   if (now >= due_) {
     replica_.transport.seek_members();
@@ -458,11 +459,13 @@ bool Gathering::write(Alarm& alarm) {
 // The keeper's later history may have replaced the last leaves of the draft since.
 bool Gathering::has_written_all() const {
   const LogStore& store = replica_.store;
+  const Ledger& ledger = replica_.whole_ledger();
   return std::ranges::all_of(answers_, [&](const auto& answer) {
     const Holdings& log = answer.second.log;
+    const Device* device = ledger.device(answer.first);
     return log.settled <= store.last() || !fits_draft(log) ||
            start_of(log.history) < start_of(store.seating().history) ||
-           replica_.whole_ledger().is_kicked(answer.first);
+           (device && ledger.person_of(*device).banned());
   });
 }
 

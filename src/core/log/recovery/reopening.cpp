@@ -267,7 +267,7 @@ bool Reopening::awaits(const Device& device, const Gathering& gathering) const {
   const MemberId id = device.member.id;
   // The end of this log may hold a kick that was never saved, and so kept nobody out.
   const bool kick_waits = std::ranges::count(shunned_, id) > 0;
-  if (device.presence == Presence::kKicked && !kick_waits) return false;
+  if (gathering.draft().ledger().person_of(device).banned() && !kick_waits) return false;
   const bool hosted_last = id == last_host().member;
   if (gathering.has_more(id) || gathering.holds_other_branch(id) ||
       (takes_back_ && id != replica_.id() && other_branch_.contains(id)) ||

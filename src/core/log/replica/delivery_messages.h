@@ -207,7 +207,11 @@ struct Canvass {
   static constexpr MessageType kType = MessageType::kCanvass;
   Duration stamp{};
   Promotions promotions;
+  Release release;
 
+  static void after_history(auto& self, auto& codec) {
+    codec.trailing_extensions(extension<120>(self.release));
+  }
   static void fields(auto& self, auto& codec) { codec(self.stamp, self.promotions); }
 };
 

@@ -47,7 +47,12 @@ void Snapshots::store_next() {
 void Snapshots::on_arrival(MemberId member, bool is_first) {
   std::erase_if(from_before_, [&](const auto& kept) { return !ledger_.device(kept.first); });
   Arrivals& arrivals = from_before_[member];
-  arrivals = {is_first ? offered_ : arrivals.latest, offered_};
+  arrivals = {is_first ? offered_ : arrivals.latest, offered_, ledger_.applied()};
+}
+
+Position Snapshots::arrival_of(MemberId member) const {
+  const auto found = from_before_.find(member);
+  return found == from_before_.end() ? 0 : found->second.last;
 }
 
 Snapshot Snapshots::no_later_than(Position position) const {

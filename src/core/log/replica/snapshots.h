@@ -42,6 +42,9 @@ class Snapshots {
   // previous arrival. So the snapshot of that time is kept for it, however often it restarts and
   // however far the log grows before it asks.
   void on_arrival(MemberId member, bool is_first);
+  // Where it last did so, which a restart does not change. It is 0 if this run has not applied
+  // that.
+  Position arrival_of(MemberId member) const;
   // Returns null if that member has to start from the first entry.
   Snapshot offer_for(MemberId member, bool only_this_visit) const;
   // The newest snapshot at hand that covers no more than that position. Null stands for the empty
@@ -57,6 +60,7 @@ class Snapshots {
   struct Arrivals {
     Snapshot previous;
     Snapshot latest;
+    Position last = 0;
   };
 
   size_t bytes_since(const Snapshot& snapshot) const;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/log/replication/unseen_visit.h"
 #include "core/membership/targets.h"
 
 namespace lanternhall::control {
@@ -59,6 +60,8 @@ bool Admission::is_new(const Entry& order) const {
 }
 
 bool Admission::has_room_for(const Entry& request, size_t bytes, double credit) {
+  if (request.kind != EntryKind::kLeave && may_be_reopened_unseen(replica_, replication_))
+    return false;
   return join_policy_.has_room() && clear_the_way(request) &&
          charge(request.author.member, bytes + kBytesAroundAnEntry, credit);
 }
