@@ -34,7 +34,7 @@ export LSAN_OPTIONS = suppressions=$(CURDIR)/tests/known-leaks.txt:print_suppres
 .PHONY: bench bench-sim bench-agreement bench-etcd bench-relays bench-janus bench-leaf bench-wake-ups
 .PHONY: bench-gallery bench-roofline bench-phases
 .PHONY: bench-swarm bench-swarm-scenarios bench-sweep bench-compare
-.PHONY: bench-meet outside planted-bugs long-search fresh-seeds
+.PHONY: bench-meet outside planted-bugs long-search fresh-seeds fuzz-search fuzz-corpus
 .NOTPARALLEL:
 .DEFAULT_GOAL := all
 
@@ -131,16 +131,24 @@ fresh-seeds: everything
 	FIRST_SEED=$(SEED) SEEDS=$(SEEDS_EACH) $(call ctest,build) --parallel $(JOBS) --timeout 7200 \
 		--tests-regex '^Random'
 
-FUZZ_SECONDS ?= 10
 fuzzers:
 	$(call need,build test sanitize)
 	$(CLANG) cmake -B build-fuzz -G Ninja -DCMAKE_BUILD_TYPE=Fuzz --log-level=WARNING \
-		-DFUZZ_SECONDS=$(FUZZ_SECONDS) \
 		-DCMAKE_CXX_FLAGS_FUZZ="-O1 -g1 -D_GLIBCXX_ASSERTIONS $(SANITIZERS) -fsanitize=fuzzer-no-link"
 	$(call compile,build-fuzz,--target fuzzers)
 
+# tests/fuzz/run.py describes these three actions. ONLY picks targets by name.
+fuzzing = $(call ctest,build-fuzz/tests/fuzz) --parallel $(JOBS) --timeout $(2) \
+	--tests-regex '^$(1)[.]$(ONLY)'
 fuzz-runs:
-	$(call ctest,build-fuzz/tests/fuzz) --parallel $(JOBS)
+	$(call fuzzing,replay,$(TIMEOUT_S))
+
+FUZZ_SECONDS ?= 600
+fuzz-search: fuzzers
+	FUZZ_SECONDS=$(FUZZ_SECONDS) $(call fuzzing,search,$$(( $(FUZZ_SECONDS) + $(TIMEOUT_S) )))
+
+fuzz-corpus: fuzzers
+	$(call fuzzing,keep,$(TIMEOUT_S))
 
 lint-format:
 	$(call need,lint)

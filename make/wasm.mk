@@ -36,7 +36,7 @@ bench-playout: everything
 
 soak-pages: everything page
 	$(call need,test soak)
-	$(call pytest,build) tests/pages/soak_*.py tests/meet/soak_*.py
+	FIRST_SEED=$(SEED) $(call pytest,build) tests/pages/soak_*.py tests/meet/soak_*.py
 
 serve: all page
 	build/lanternhall rendezvous --listen 127.0.0.1:7100 --http 127.0.0.1:8080 $(ARGS)

@@ -67,11 +67,10 @@ def phases(goals: list[str], programs: list[str], checks: list[str]) -> list[lis
         Lane([Stage("test", "everything"), release("cpu-bound-tests", *programs),
               release("virtual-time-tests")], niceness=5),
         Lane(added, niceness=5),
-        Lane([Stage("fuzz", "fuzzers"), Stage("lint", "lint-cpp")], niceness=19),
+        Lane([Stage("fuzz", "fuzzers"), Stage("fuzz", "fuzz-runs", ("fuzzers",)),
+              Stage("lint", "lint-cpp")], niceness=19),
         Lane([Stage("lint", "lint-format"), Stage("lint", "lint-python")]),  # one core each
     ]
-    # A fuzzer's budget is wall time, so a busy machine would cut its search short.
-    fuzzing = [Lane([Stage("fuzz", "fuzz-runs", ("fuzzers",))])]
     shared = " ARGS=--beside-sanitized" if "sanitize" in goals else ""
     real_time = [
         [Lane([release("real-time-tests")]), Lane([sanitized("real-time-tests")])],
@@ -79,12 +78,11 @@ def phases(goals: list[str], programs: list[str], checks: list[str]) -> list[lis
          Lane([release(f"process-tests{shared}", *programs)]),
          Lane([sanitized("process-tests", *programs)])],
     ]
-    long_fuzzers = "fuzzers FUZZ_SECONDS=600"
     soak = [Lane([Stage("soak", "planted-bugs"), Stage("soak", "long-search"),
-                  Stage("soak", "fresh-seeds"), Stage("soak", long_fuzzers),
-                  Stage("soak", "fuzz-runs", (long_fuzzers,)), Stage("soak", "outside"),
-                  Stage("soak", "soak-pages"), Stage("soak", "operating-test")])]
-    return [cpu_bound, fuzzing, *real_time, soak]
+                  Stage("soak", "fresh-seeds"), Stage("soak", "fuzz-search"),
+                  Stage("soak", "outside"), Stage("soak", "soak-pages"),
+                  Stage("soak", "operating-test")])]
+    return [cpu_bound, *real_time, soak]
 
 
 class Run:

@@ -1,25 +1,42 @@
-# Only `make fuzz` builds these, with clang. Other builds list them for the linter.
+# Only `make fuzzers` builds these, with clang. Other builds list them for the linter.
 add_custom_target(fuzzers)
 add_library(fuzz_room OBJECT EXCLUDE_FROM_ALL room.cpp)
 target_include_directories(fuzz_room PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fuzz_room PUBLIC lanternhall_browser lanternhall_runtime)
 
-foreach(name datagrams door endpoint gateway grant invite keeper minutes native_end page_messages
-             rtp state_folder stored_state tab)
+# LONGEST is a little over the longest input that the product accepts, or the length of a script of
+# several steps. CI plays the target's corpus and MUTANTS edits of it, in ten or twenty seconds.
+function(lanternhall_fuzzer name)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "LONGEST;MUTANTS" "")
   add_executable(fuzz_${name} EXCLUDE_FROM_ALL ${name}.cpp)
   target_compile_options(fuzz_${name} PRIVATE ${lanternhall_warnings})
   target_link_libraries(fuzz_${name} PRIVATE fuzz_room)
   target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
   add_dependencies(fuzzers fuzz_${name})
-  if(FUZZ_SECONDS)
-    math(EXPR timeout_s "${FUZZ_SECONDS} + 300")
-    # The corpus stays in the build folder, so each run goes on from the last.
-    file(MAKE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/corpus/${name})
-    add_test(NAME ${name} COMMAND fuzz_${name} corpus/${name} -max_total_time=${FUZZ_SECONDS}
-                                  -timeout=20 -len_control=0 -max_len=400 -artifact_prefix=${name}-)
-    set_tests_properties(${name} PROPERTIES TIMEOUT ${timeout_s})
+  if(NOT CMAKE_BUILD_TYPE STREQUAL "Fuzz")
+    return()
   endif()
-endforeach()
+  foreach(action replay search keep)
+    add_test(NAME ${action}.${name}
+             COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/run.py ${action}
+                     $<TARGET_FILE:fuzz_${name}> --longest ${arg_LONGEST} --mutants ${arg_MUTANTS})
+  endforeach()
+endfunction()
+
+lanternhall_fuzzer(datagrams LONGEST 8192 MUTANTS 20)
+lanternhall_fuzzer(door LONGEST 8192 MUTANTS 20000)
+lanternhall_fuzzer(endpoint LONGEST 4096 MUTANTS 1000)
+lanternhall_fuzzer(gateway LONGEST 4200 MUTANTS 20000)
+lanternhall_fuzzer(grant LONGEST 2048 MUTANTS 10000)
+lanternhall_fuzzer(invite LONGEST 17000 MUTANTS 100)
+lanternhall_fuzzer(keeper LONGEST 4096 MUTANTS 200)
+lanternhall_fuzzer(minutes LONGEST 512 MUTANTS 3000)
+lanternhall_fuzzer(native_end LONGEST 512 MUTANTS 1000)
+lanternhall_fuzzer(page_messages LONGEST 4096 MUTANTS 1000)
+lanternhall_fuzzer(rtp LONGEST 8192 MUTANTS 5000)
+lanternhall_fuzzer(state_folder LONGEST 4096 MUTANTS 1000)
+lanternhall_fuzzer(stored_state LONGEST 2048 MUTANTS 50)
+lanternhall_fuzzer(tab LONGEST 1024 MUTANTS 10000)
 target_sources(fuzz_keeper PRIVATE ../keeper/bed.cpp)
 target_sources(fuzz_endpoint PRIVATE ../endpoint/fake_page.cpp)
 target_link_libraries(fuzz_endpoint PRIVATE lanternhall_endpoint)

@@ -79,7 +79,7 @@ void play(FuzzedDataProvider& input) {
       ambushes.emplace_back(input);
     } else if (step == Step::kJunk) {
       const Address to = Room::address(input.ConsumeBool() ? node : Room::kPeers);
-      room.post({Room::address(any_node()), to, some_bytes(input, 2047)});
+      room.post({Room::address(any_node()), to, some_bytes(input, kOverADatagram)});
     } else if (step == Step::kRequest) {
       const auto kind = static_cast<RequestKind>(
           input.ConsumeIntegralInRange<int>(0, static_cast<int>(RequestKind::kMessage)));

@@ -16,16 +16,28 @@
 
 namespace lanternhall::fuzzing {
 
+inline constexpr size_t kOverADatagram = 2047;
+
 inline Bytes some_bytes(FuzzedDataProvider& input, size_t most) {
   return input.ConsumeBytes<uint8_t>(input.ConsumeIntegralInRange<size_t>(0, most));
+}
+
+// Mostly a few bytes. One time in eight they are repeated to any length up to `most`, so that a
+// short input reaches the limits of real sizes too.
+inline Bytes stretched_bytes(FuzzedDataProvider& input, size_t few, size_t most) {
+  Bytes pattern = some_bytes(input, few);
+  if (pattern.empty() || input.ConsumeIntegralInRange(0, 7) != 7) return pattern;
+  Bytes bytes(input.ConsumeIntegralInRange<size_t>(pattern.size(), most));
+  for (size_t at = 0; at < bytes.size(); ++at) bytes[at] = pattern[at % pattern.size()];
+  return bytes;
 }
 
 // Replaces a stretch of valid bytes, which reaches far deeper than random ones would.
 struct Edit {
   explicit Edit(FuzzedDataProvider& input)
-      : at(input.ConsumeIntegral<uint8_t>()),
+      : at(input.ConsumeIntegral<uint16_t>()),
         removed(input.ConsumeIntegral<uint8_t>()),
-        inserted(some_bytes(input, 63)) {}
+        inserted(stretched_bytes(input, 63, kOverADatagram)) {}
 
   // The first `head` and last `tail` bytes stay.
   void apply(Bytes& bytes, size_t head = 0, size_t tail = 0) const {

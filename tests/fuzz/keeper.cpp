@@ -70,7 +70,8 @@ void play(FuzzedDataProvider& input) {
         break;
       case 4:
         bed.server(who % servers)
-            .handle_datagram(bed.now, member.address, fuzzing::some_bytes(input, 200));
+            .handle_datagram(bed.now, member.address,
+                             fuzzing::stretched_bytes(input, 200, fuzzing::kOverADatagram));
         break;
       default:
         skipped = input.ConsumeIntegralInRange(0, 15);

@@ -7,7 +7,7 @@ using namespace lanternhall;
 using namespace lanternhall::webrtc;
 
 LANTERNHALL_FUZZ(input) {
-  Bytes bytes = fuzzing::some_bytes(input, 120);
+  Bytes bytes = fuzzing::stretched_bytes(input, 120, fuzzing::kOverADatagram);
   if (const auto check = read_check(bytes))
     LANTERNHALL_REQUIRE(!is_signed_with(*check, "password"));
   const ByteView payload = payload_of(bytes);

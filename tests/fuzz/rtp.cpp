@@ -25,7 +25,7 @@ LANTERNHALL_FUZZ(input) {
     now += 1ms * input.ConsumeIntegral<uint16_t>();
     const rtp::Input port{kind, VideoTrack::kCamera,
                           input.ConsumeIntegralInRange<uint8_t>(0, sizes - 1)};
-    const Bytes datagram = fuzzing::some_bytes(input, 255);
+    const Bytes datagram = fuzzing::stretched_bytes(input, 255, fuzzing::kOverADatagram);
     rtp::keyframe_requests(datagram);
     rtp::is_rtcp(datagram) ? publisher.on_rtcp(now, port, datagram)
                            : publisher.on_rtp(now, port, datagram);

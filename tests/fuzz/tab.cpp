@@ -44,8 +44,8 @@ LANTERNHALL_FUZZ(input) {
     LANTERNHALL_REQUIRE(gateway::decode_ticket(encode(offer->ticket)) == offer->ticket);
   }
 
-  const std::vector<Bytes> entries{fuzzing::some_bytes(input, 200),
-                                   fuzzing::some_bytes(input, 200)};
+  const std::vector<Bytes> entries{fuzzing::stretched_bytes(input, 200, fuzzing::kOverADatagram),
+                                   fuzzing::stretched_bytes(input, 200, fuzzing::kOverADatagram)};
   check_ticket(ours, entries[0]);
   const Result<KeptMember> kept = read_entries(entries);
   LANTERNHALL_REQUIRE(kept ? kept->identity != Secret{} : !kept.why().empty());
