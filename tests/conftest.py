@@ -1,5 +1,7 @@
 """Fixtures for every test of real processes."""
 
+import os
+import random
 from collections.abc import Iterator
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -16,6 +18,13 @@ pytest_plugins = ["tests.core_budget", "tests.one_build"]
 def own_home(tmp_path_factory: pytest.TempPathFactory, monkeypatch: pytest.MonkeyPatch) -> None:
     """What peers keep outside their state folders neither outlives a test nor reaches another."""
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("home")))
+
+
+@pytest.fixture(autouse=True)
+def own_seed(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    """A test draws the same victims, payloads and losses in every run, unless FIRST_SEED is set."""
+    random.seed(f"{os.environ.get('FIRST_SEED', 1)} {request.node.nodeid}")
+    monkeypatch.setenv("IMPAIR_SEED", str(random.getrandbits(32)))
 
 
 @pytest.fixture

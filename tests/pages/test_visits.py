@@ -1,6 +1,6 @@
 """What a visit to the page asks of its server."""
 
-import os
+import random
 import re
 import socket
 
@@ -41,7 +41,7 @@ def test_a_tab_comes_back_after_a_long_chat(call: TabCall) -> None:
     bo = call.add_native("bo")
 
     def has_stored_a_large_entry() -> bool:
-        [bo.request("chat", text=os.urandom(440).hex()) for _ in range(50)][-1].acked()
+        [bo.request("chat", text=random.randbytes(440).hex()) for _ in range(50)][-1].acked()
         return bool(ada.evaluate(largest) > 80_000)
 
     until(has_stored_a_large_entry, "a large entry")

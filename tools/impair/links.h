@@ -20,6 +20,8 @@ using lanternhall::scenario::Direction;
 // The hosts' access links, with the simulator's own shaper and loss process.
 class Links {
  public:
+  explicit Links(uint64_t seed) : seeds_(seed) {}
+
   // Gives `hosts` one link between them in `direction`, in place of any that they had.
   void set(const nlohmann::json& request);
   // When the packet is through its source's uplink or its destination's downlink, or nothing if it
@@ -52,7 +54,7 @@ class Links {
   std::array<std::array<std::shared_ptr<Link>, kHosts>, 2> links_;
   std::deque<Burst> bursts_;
   Clock::time_point began_ = Clock::now();
-  std::random_device seeds_;
+  std::mt19937_64 seeds_;
 };
 
 }  // namespace impair

@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <cstdlib>
 #include <cstring>
 #include <iostream>
 #include <queue>
@@ -46,7 +47,7 @@ void lend_socket(int type) {
 
 class Network {
  public:
-  explicit Network(uint16_t queue) : queue_(queue) {}
+  Network(uint16_t queue, uint64_t seed) : queue_(queue), paths_(seed), links_(seed + 1) {}
 
   void run() {
     for (;;) {
@@ -147,7 +148,9 @@ class Network {
 
 int main(int count, char** arguments) {
   try {
-    impair::Network(static_cast<uint16_t>(count > 1 ? std::stoi(arguments[1]) : 0)).run();
+    const auto queue = static_cast<uint16_t>(count > 1 ? std::stoi(arguments[1]) : 0);
+    const char* seed = std::getenv("IMPAIR_SEED");
+    impair::Network(queue, seed != nullptr ? std::stoull(seed) : std::random_device{}()).run();
   } catch (const std::exception& error) {
     std::cerr << "impair: " << error.what() << '\n';
     return 1;

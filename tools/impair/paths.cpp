@@ -2,7 +2,7 @@
 
 namespace impair {
 
-Paths::Paths() : paths_(kHosts * kHosts) {}
+Paths::Paths(uint64_t seed) : paths_(kHosts * kHosts), random_(seed) {}
 
 void Paths::set_rules(const nlohmann::json& rules) {
   for (Path& path : paths_) path.conditions = {};

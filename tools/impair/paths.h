@@ -13,7 +13,7 @@ namespace impair {
 // What happens to packets between each ordered pair of hosts, and how many were sent.
 class Paths {
  public:
-  Paths();
+  explicit Paths(uint64_t seed);
 
   // Each rule has `sources`, `destinations`, `loss`, `delay_ms` and `jitter_ms`. Overlaps add up.
   void set_rules(const nlohmann::json& rules);
@@ -41,7 +41,7 @@ class Paths {
 
   std::vector<Path> paths_;
   uint64_t udp_payload_bytes_ = 0;
-  std::mt19937_64 random_{std::random_device{}()};
+  std::mt19937_64 random_;
 };
 
 }  // namespace impair
