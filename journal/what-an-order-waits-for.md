@@ -15,7 +15,9 @@ Each new wait could close a cycle, and these are the ones that we found:
 | An `end` waits for a shown line, which waits for that very `end`. | Such a line is not shown. |
 | A limit waits for its author's later line. | A limit waits only for guests' lines. |
 | An `end` waits for a line behind another moderator's limit, which is behind the `end`. | Every order may pass another moderator's `end`. |
-| A closing waits for a ballot, which waits for a kick behind the closing. | A member reports a ballot only if no order holds it back. |
+| A closing waits for a ballot, which waits for a kick behind the closing. | A member reports only a ballot that it cast before it knew of the closing. That ballot passes its voter's own limit on chat. |
+| An order waits for an author whose kick is behind it. | Nothing is left to such an author. |
+| A new invite waits for a later order of another moderator. | An order waits only for those that its author knew of when giving it. |
 
 ## Options that were not built
 

@@ -157,6 +157,21 @@ TEST(AKickThatWaitsBehindALeave, IsNotPassedByANewcomer) {
   }
 }
 
+TEST(KnownIssue, AKickThatWasLiftedInAnOutageThrowsNobodyOut) {
+  Story call(with_a_lone_server());
+  call.join_all({"ada", "bo", "cy"});
+  call.set_rendezvous_up(false);
+  call.run_for(7s);
+  call.order("ada", kKick, "cy");
+  call.run_for(2s);
+  const Ticket unban = call.order("ada", kUnban, "cy");
+  call.run_for(2s);
+  call.set_rendezvous_up(true);
+  ASSERT_EQ(call.await(unban), Answer::kAcked);
+  call.run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(call.is_up("cy")), "is_up");
+}
+
 TEST_F(LateOrders, ATitleThatAnswersAWaitingOneStands) {
   meet({"ada", "bo", "cy"});
   ask("ada", kPromote, "bo");
@@ -199,6 +214,20 @@ TEST_F(LateOrders, ALimitOnSpeechAndAFloorAreObeyedWhileTheyWait) {
   EXPECT_THAT(audience(), ElementsAre("cy"));
   call.order("ada", kWhoMaySpeak, "everyone");
   EXPECT_THAT(audience(), IsEmpty());
+}
+
+TEST_F(LateOrders, ALimitThatWasObeyedAndLiftedSwitchesNothingOffWhenItIsStored) {
+  meet({"ada", "bo", "cy"});
+  lose_server();
+  call.order("ada", kWhoMaySpeak, "moderators");
+  call.run_for(1s);
+  call.order("ada", kKick, "cy");  // which makes the two be stored at different times
+  const Ticket floor = call.order("ada", kGiveFloor, "bo");
+  call.run_for(1s);
+  call.set_rendezvous_up(true);
+  expect_acked({floor});
+  call.run_for(1s);
+  EXPECT_EQ(call.diary("bo").all<MicrophoneMuted>().size(), 1U);
 }
 
 }  // namespace

@@ -145,5 +145,61 @@ TEST_F(Precedence, AGuestsLineDoesNotWaitForEverBehindALimitThatHeMayNotSet) {
   EXPECT_EQ(call.answer(limit), Answer::kRefused);
 }
 
+TEST_F(Precedence, AKickDoesNotWaitForItsTargetsOrderBehindHisChatAndHand) {
+  ask("ada", kPromote, "bo");
+  for (int pastes = 0; pastes < 100; ++pastes) paste("bo");
+  call.order("bo", kRaiseHand, "");
+  call.order("bo", kMute, "cy");
+  call.run_for(1s);
+  EXPECT_EQ(call.await(call.order("ada", kKick, "bo"), 3s), Answer::kAcked);
+}
+
+TEST_F(Precedence, ANewInviteDoesNotWaitForAnotherModeratorsLaterOrder) {
+  ask("ada", kPromote, "bo");
+  lose_server();
+  std::vector asked{call.order("ada", kRecording, "on"), call.order("ada", kReplaceInvite, ""),
+                    call.order("ada", kKick, "di")};
+  call.run_for(2s);
+  asked.push_back(call.order("bo", kDoor, "locked"));
+  call.run_for(2s);
+  call.set_rendezvous_up(true);
+  expect_acked(asked);
+}
+
+TEST_F(Precedence, AClosingWaitsForBallotsBehindAnEarlierKickOrLimit) {
+  ask("ada", kPromote, "bo");
+  hold_vote();
+  lose_server();
+  call.order("ada", kKick, "di");
+  call.order("bo", kWhoMayChat, "moderators");
+  call.run_for(1s);
+  call.chat("cy", "good riddance");
+  const std::vector ballots{cast("bo"), cast("cy")};
+  call.run_for(3s);
+  const Ticket closing = call.order("ada", kCloseVote, "");
+  call.run_for(1s);
+  call.set_rendezvous_up(true);
+  expect_acked(ballots);
+  expect_acked({closing});
+}
+
+TEST(AMuteBehindAClosing, IsObeyedAtOnceUnderACouncilOfMembers) {
+  Story call(seated_members({.video_kbps = 0}));
+  call.join_all({"ada", "bo", "cy", "di"});
+  ASSERT_EQ(call.await(call.submit("ada", {.kind = kOpenVote, .text = "Now?\nYes\nNo"})),
+            Answer::kAcked);
+  call.run_for(3s);
+  for (int line = 0; line < 500; ++line)
+    call.chat("di", std::to_string(line) + std::string(800, '.'));
+  const uint64_t vote = call.peer("di").meeting().vote.value_or(VoteState{}).index;
+  const Ticket ballot = call.submit("di", {.kind = kVote, .target = "No", .vote = vote});
+  call.order("ada", kCloseVote, "");
+  const Ticket mute = call.order("ada", kMute, "di");
+  call.run_for(1s);
+  EXPECT_EQ(call.diary("di").all<UnsavedMutes>().size(), 1U);
+  EXPECT_EQ(call.await(mute, 30s), Answer::kAcked);
+  EXPECT_EQ(call.await(ballot), Answer::kAcked);
+}
+
 }  // namespace
 }  // namespace lanternhall::story

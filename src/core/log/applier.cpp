@@ -162,7 +162,7 @@ void Applier::carry_out(const Entry& entry, const Outcome& outcome) {
       (entry.kind == EntryKind::kKick || (entry.kind == EntryKind::kPromote && about_self)))
     client->refresh();
   if (entry.kind == EntryKind::kDeleteChat) follow_deletion();
-  unseen_limit_.follow(replica_);
+  unseen_limit_.follow(replica_, outbox_.waiting_orders().has_told_of_limit());
   if (outcome.event && mutes_own_microphone(entry, outcome)) {
     const bool came_ahead = outbox_.waiting_orders().has_muted_microphone(entry);
     replica_.context.driver.notify(

@@ -1,5 +1,8 @@
 #include "core/log/outbox.h"
 
+#include <set>
+#include <utility>
+
 #include "core/log/delivery/drafting.h"
 
 namespace lanternhall::control {
@@ -98,7 +101,6 @@ bool Outbox::must_wait(const RunId& run, const Submit& submit) {
   });
 }
 
-// Under a council of members nothing new is spread, but what is held from before must still end.
 void Outbox::spread_unsaved(bool is_current, Alarm& alarm) {
   orders_.spread(alarm);
   unsaved_orders_.review();
@@ -123,21 +125,32 @@ bool Outbox::lines_wait_for(EntryKind order) const {
 uint64_t Outbox::waits_for_kicks_from() const {
   if (!replica_.store.is_kept() || waiting_orders_.kicked().empty()) return UINT64_MAX;
   const auto is_kick = [](const Entry& entry) { return entry.kind == EntryKind::kKick; };
-  const auto first =
-      std::ranges::find_if(unsaved_orders_.all(), is_kick, &UnsavedOrders::Held::entry);
-  if (first == unsaved_orders_.all().end() || replica_.any_uncommitted(is_kick)) return 0;
-  return std::min(first->last_request, requests_.newest_but_text()) + 1;
+  const UnsavedOrders::Held* kick = unsaved_orders_.first(EntryKind::kKick);
+  if (!kick || replica_.any_uncommitted(is_kick)) return requests_.first_text_after(0);
+  return requests_.first_text_after(std::min(kick->last_request, requests_.newest_but_text()));
+}
+
+// The serial of this run's ballot if a closing must wait for it, or else 0. It need not wait for
+// one that was cast when the closing was already known, and which may be waiting for it in turn.
+uint64_t Outbox::awaited_ballot(bool is_current) const {
+  const std::optional<voting::Vote>& vote = replica_.ledger().vote();
+  if (is_current && !(vote && vote->is_open)) return 0;
+  const uint64_t ballot = requests_.oldest_ballot();
+  if (ballot >= orders_.first_closing()) return 0;
+  const UnsavedOrders::Held* closing = unsaved_orders_.first(EntryKind::kCloseVote);
+  return !closing || ballot <= closing->last_request ? ballot : 0;
 }
 
 void Outbox::poll(bool is_current, Alarm& alarm) {
   // Further lines are refused, or they would use up the room that is kept for joins and orders.
   if (!has_room_for_chat()) requests_.refuse_for_want_of_room(unsaved_lines_.own_lines());
   spread_unsaved(is_current, alarm);
-  const uint64_t before = std::min(waits_for_kicks_from(), orders_.holds_back_from());
-  requests_.number_more(before, orders_.size() == 0 && !answers_.awaits_keeper());
-  const std::optional<voting::Vote>& vote = replica_.ledger().vote();
-  const bool may_have_ballot = !is_current || (vote && vote->is_open);
-  replica_.attendance.set_ballot_waits(may_have_ballot && requests_.has_ballot(before));
+  const uint64_t ballot = awaited_ballot(is_current);
+  const bool closing_waits = ballot != 0 && unsaved_orders_.first(EntryKind::kCloseVote);
+  requests_.number_more(
+      std::min(waits_for_kicks_from(), orders_.holds_back_from(closing_waits ? ballot + 1 : 0)),
+      orders_.size() == 0 && !answers_.awaits_keeper());
+  replica_.attendance.set_ballot_waits(ballot != 0);
   if (const auto room_at =
           right_of_way_.poll(std::min(requests_.unanswered_since(), orders_.unanswered_since()))) {
     requests_.timer().repeat_at(*room_at);
@@ -155,10 +168,14 @@ void Outbox::poll(bool is_current, Alarm& alarm) {
 }
 
 // Only the author knows of its own waiting requests. It is awaited for an `end` as long as it is on
-// the roster, and for any other order only while it answers.
-bool Outbox::is_left_to_author(const Entry& order) const {
+// the roster. Any other order holds up all behind it, so its author is awaited only while it
+// answers, is not being kicked, and has not taken as long as would get a silent member dropped.
+bool Outbox::is_left_to_author(const UnsavedOrders::Held& held) {
+  const Entry order = held.entry();
   if (order.kind == EntryKind::kEnd) return replica_.ledger().present(order.author) != nullptr;
-  if (!order.follows_requests) return false;
+  if (!order.follows_requests || waiting_orders_.kicks(order.author.member)) return false;
+  if (std::exchange(left_to_author_, held.serial) != held.serial) left_at_ = replica_.now();
+  if (replica_.now() - left_at_ > kExpireAfter) return false;
   if (order.author == replica_.run()) return true;
   const Progress* author = role_.leader()->replication().find(order.author.member);
   return author && author->run == order.author &&
@@ -170,8 +187,10 @@ bool Outbox::is_left_to_author(const Entry& order) const {
 void Outbox::store_carried_orders(Alarm& alarm) {
   const Ledger& ledger = replica_.ledger();
   if (unsaved_orders_.all().empty() || !replica_.host.is_self() || !ledger.in_session() ||
-      is_in_outage(replica_))
+      is_in_outage(replica_)) {
+    left_to_author_ = 0;
     return;
+  }
   alarm.no_later_than(replica_.now() + OfferTimer::kFastestRepeat);
   if (replica_.any_uncommitted([](const Entry& entry) { return is_order(entry.kind); })) return;
   const bool holds_prompt_ones = std::ranges::any_of(unsaved_orders_.all(), is_prompt);
@@ -180,11 +199,11 @@ void Outbox::store_carried_orders(Alarm& alarm) {
     const Entry order = held.entry();
     if (lane_of(order.kind) == OrderLane::kAfterChat) {
       const bool waits = holds_prompt_ones || lines_wait_for(order.kind);
-      if (order.kind == EntryKind::kEnd && (waits || is_left_to_author(order)))
+      if (order.kind == EntryKind::kEnd && (waits || is_left_to_author(held)))
         ending.insert(order.author);
       if (waits || ending.contains(order.author)) continue;
     }
-    if (is_left_to_author(order) || awaits_ballots(order) || !role_.leader()->take_carried(order))
+    if (is_left_to_author(held) || awaits_ballots(order) || !role_.leader()->take_carried(order))
       return;
   }
 }

@@ -69,7 +69,8 @@ class Outbox {
   void spread_unsaved(bool is_current, Alarm& alarm);
   bool lines_wait_for(EntryKind order) const;
   uint64_t waits_for_kicks_from() const;
-  bool is_left_to_author(const Entry& order) const;
+  uint64_t awaited_ballot(bool is_current) const;
+  bool is_left_to_author(const UnsavedOrders::Held& held);
   bool awaits_ballots(const Entry& order);
   void offer(const Submit& submit, const OfferTimer& timer);
 
@@ -84,6 +85,9 @@ class Outbox {
   UnsavedLines unsaved_lines_{replica_, waiting_orders_};
   RightOfWay right_of_way_{replica_};
   LastCall last_call_{replica_};
+  uint64_t left_to_author_ =
+      0;  // the serial of the held order that the host waits for, and since when
+  Time left_at_ = kLongAgo;
 };
 
 }  // namespace lanternhall::control

@@ -4,9 +4,9 @@
 
 namespace lanternhall::control {
 
-void UnseenLimit::follow(Replica& replica) {
+void UnseenLimit::follow(Replica& replica, bool was_foretold) {
   follow_mute(replica);
-  follow_limit(replica);
+  follow_limit(replica, was_foretold);
 }
 
 void UnseenLimit::follow_mute(Replica& replica) {
@@ -18,7 +18,7 @@ void UnseenLimit::follow_mute(Replica& replica) {
     replica.context.driver.notify(MicrophoneMuted{.by = "a moderator", .is_whole_mute = true});
 }
 
-void UnseenLimit::follow_limit(Replica& replica) {
+void UnseenLimit::follow_limit(Replica& replica, bool was_foretold) {
   const Ledger& ledger = replica.ledger();
   const bool is_limited = !ledger.may_speak(replica.id()) && ledger.roster().find(replica.id());
   if (is_limited == limit_.has_value()) return;
@@ -29,7 +29,8 @@ void UnseenLimit::follow_limit(Replica& replica) {
               .is_whole_mute = true};
     return;
   }
-  if (!replica.context.gate.is_in_audience()) replica.context.driver.notify(*limit_);
+  if (!replica.context.gate.is_in_audience() && !was_foretold)
+    replica.context.driver.notify(*limit_);
   limit_.reset();
 }
 

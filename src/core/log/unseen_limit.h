@@ -11,12 +11,12 @@ namespace lanternhall::control {
 // with its event. But a device that inherits a mute from its name or account gets no such event.
 class UnseenLimit {
  public:
-  // Call this after each entry.
-  void follow(Replica& replica);
+  // Call this after each entry. `was_foretold`: the gate has followed a limit while that waited.
+  void follow(Replica& replica, bool was_foretold);
 
  private:
   void follow_mute(Replica& replica);
-  void follow_limit(Replica& replica);
+  void follow_limit(Replica& replica, bool was_foretold);
 
   bool is_muted_ = false;
   std::optional<MicrophoneMuted> limit_;  // while this member is on the roster and may not speak

@@ -40,8 +40,8 @@ void ViewPublisher::write_view(CallView& view) const {
   view.ledger = &replica_.ledger();
   view.shows_roster = role_.shows_roster();
   view.silenced_ahead = outbox_.waiting_orders().silenced();
-  view.audience_ahead = outbox_.waiting_orders().audience();
-  view.barred_screens_ahead = outbox_.waiting_orders().barred_screens();
+  view.speech_ahead = outbox_.waiting_orders().speech();
+  view.sharing_ahead = outbox_.waiting_orders().sharing();
   event_push_.add_muted_to(view.silenced_ahead);
 }
 

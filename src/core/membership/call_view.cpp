@@ -35,13 +35,11 @@ const Member* CallView::moderator(MemberId member) const {
 }
 
 bool CallView::may_share(MemberId member) const {
-  return !shows_roster ||
-         (ledger->may_share(member) && std::ranges::count(barred_screens_ahead, member) == 0);
+  return !shows_roster || sharing_ahead.allows(member, ledger->may_share(member));
 }
 
 bool CallView::is_in_audience(MemberId member) const {
-  return shows_roster &&
-         (!ledger->may_speak(member) || std::ranges::count(audience_ahead, member) > 0);
+  return shows_roster && !speech_ahead.allows(member, ledger->may_speak(member));
 }
 
 bool CallView::awaits_join(const control::RunId& run) const {

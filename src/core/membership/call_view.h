@@ -5,6 +5,7 @@
 #include "core/base/log_ids.h"
 #include "core/base/succession.h"
 #include "core/base/time.h"
+#include "core/membership/foreseen_limit.h"
 #include "core/membership/roster.h"
 
 namespace lanternhall {
@@ -67,9 +68,8 @@ struct CallView {
   // Members who are muted or kicked by an order that this peer holds or has heard of, but has not
   // applied. Such an order may already have been acknowledged.
   std::vector<MemberId> silenced_ahead;
-  // Members whom a limit that this peer holds, but has not applied, bars from speaking or sharing.
-  std::vector<MemberId> audience_ahead;
-  std::vector<MemberId> barred_screens_ahead;
+  ForeseenLimit speech_ahead;
+  ForeseenLimit sharing_ahead;
 
   bool is_present() const { return run_number != 0; }
   Intent intent(Time now) const { return now < dismissed_until ? Intent::kGoing : own_intent; }

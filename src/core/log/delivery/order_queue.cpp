@@ -18,7 +18,7 @@ bool waits_for_lines(EntryKind kind) { return lane_of(kind) == OrderLane::kAfter
 
 void OrderQueue::submit(const Request& request, uint64_t serial) {
   const bool follows_others = size() > 0 || !unsaved_.all().empty();
-  unsigned_.push_back({request, serial, Sighting(request, replica_)});
+  unsigned_.push_back({request, {serial, unsaved_.last_serial()}, Sighting(request, replica_)});
   // Who is banned depends on the orders ahead of it, so it is aimed once those are signed.
   if (request.kind == RequestKind::kUnban && request.meant == kNobody && follows_others)
     unsigned_.back().sighting.meant = {};
@@ -71,29 +71,30 @@ bool OrderQueue::sign(Unsigned& given) {
       ledger.is_too_late_for(order)
           ? Verdict::kMeetingOver
           : aim(order, request, given.sighting.meant, given.knowledge, later ? *later : ledger);
+  // It may lift a kick that this peer has only learnt of since.
+  if (later) given.place.last_held = unsaved_.last_serial();
   if (!verdict) {
-    enquiry_covers_ = unsigned_.back().serial;
-    enqueue(std::nullopt, given.serial, order).is_enquiry = true;
+    enquiry_covers_ = unsigned_.back().place.serial;
+    enqueue(std::nullopt, given.place, order).is_enquiry = true;
   } else if (verdict == Verdict::kAccepted) {
     const std::vector<Entry> orders = orders_for_person(order, ledger);
     for (const Entry& each : orders)
-      enqueue(&each == &orders.back() ? std::optional(request) : std::nullopt, given.serial, each);
+      enqueue(&each == &orders.back() ? std::optional(request) : std::nullopt, given.place, each);
   } else {
     answers_.refuse(request.id, explain(*verdict));
   }
   return verdict.has_value();
 }
 
-OrderQueue::Signed& OrderQueue::enqueue(std::optional<Request> request, uint64_t serial,
-                                        Entry order) {
+OrderQueue::Signed& OrderQueue::enqueue(std::optional<Request> request, Place place, Entry order) {
   order.number = ++last_number_;
   order.follows_order = unsaved_.last_on_subject_of(order);
   order.last_known_order = unsaved_.last_in_lane_of(order);
-  order.follows_requests = requests_.oldest_but_text() < serial;
+  order.follows_requests = requests_.oldest_but_text() < place.serial;
   endorse_order(order, replica_.context.config);
   order.signature = replica_.transport.sign(signed_part(order));
   if (signed_.empty()) timer_.restart();
-  return signed_.emplace_back(Signed{std::move(request), serial, order.kind, encode(order)});
+  return signed_.emplace_back(Signed{std::move(request), place, order.kind, encode(order)});
 }
 
 // A device that an order has switched off while it waited stays off. Other effects end by
@@ -117,7 +118,7 @@ void OrderQueue::refuse(const Signed& order, const Reason& why, bool may_have_ap
 void OrderQueue::end_enquiry(Verdict verdict) {
   const std::optional<uint64_t> covered = std::exchange(enquiry_covers_, std::nullopt);
   for (Unsigned& given : unsigned_) {
-    if (given.serial <= covered) given.knowledge = Knowledge::kOfHost;
+    if (given.place.serial <= covered) given.knowledge = Knowledge::kOfHost;
   }
   // Any other verdict is about the enquiry's author or meeting, and so it holds for the order too.
   if (verdict == Verdict::kNoSuchMember || verdict == Verdict::kNotBanned ||
@@ -202,7 +203,7 @@ void OrderQueue::give_up_those_not_awaited(bool has_skipped) {
     } else if (has_skipped && (order.first_offered_in || order.is_spread)) {
       refuse(order, "its answer is among events that are no longer kept", true);
     } else if (order.request && is_for_next_meeting(entry)) {
-      again.push_back({*order.request, order.serial, Sighting(*order.request, replica_)});
+      again.push_back({*order.request, order.place, Sighting(*order.request, replica_)});
       again.back().sighting.meant = entry.targets;
     } else if (ledger.is_too_late_for(entry)) {
       const Device* own = ledger.device(replica_.id());
@@ -228,7 +229,7 @@ void OrderQueue::use_up_superseded() {
   });
   const Ledger& ledger = replica_.ledger();
   if (last == signed_.rend() || !ledger.is_superseded(decode_trusted(last->body))) return;
-  enqueue(std::nullopt, last->serial,
+  enqueue(std::nullopt, last->place,
           {.kind = EntryKind::kUnmute, .author = replica_.run(), .seen = ledger.applied()});
 }
 
@@ -250,21 +251,28 @@ void OrderQueue::close(const Reason& why, bool saw_departure) {
 
 uint64_t OrderQueue::oldest(const auto& is_of_kind) const {
   for (const Signed& order : signed_) {
-    if (is_of_kind(order.kind)) return order.serial;
+    // A superseded order is answered only after a later one, which may be waiting for requests.
+    if (is_of_kind(order.kind) && !replica_.ledger().is_superseded(decode_trusted(order.body)))
+      return order.place.serial;
   }
   for (const Unsigned& given : unsigned_) {
-    if (is_of_kind(draft(given.request).kind)) return given.serial;
+    if (is_of_kind(draft(given.request).kind)) return given.place.serial;
   }
   return UINT64_MAX;
 }
 
 // An `end` or a limit on chat may have to wait until a later kick is stored. So an order that
 // passes it takes along the requests that it may not pass.
-uint64_t OrderQueue::holds_back_from() const {
+uint64_t OrderQueue::holds_back_from(uint64_t awaited) const {
   const uint64_t first = oldest([](EntryKind /*kind*/) { return true; });
   if (std::ranges::none_of(signed_, &Signed::is_spread)) return first;
   const uint64_t passing = oldest([](EntryKind kind) { return !waits_for_lines(kind); });
-  return passing != UINT64_MAX && requests_.oldest_but_text() < passing ? passing : first;
+  if (passing != UINT64_MAX && requests_.oldest_but_text() < passing) return passing;
+  return std::clamp(awaited, first, passing);
+}
+
+uint64_t OrderQueue::first_closing() const {
+  return oldest([](EntryKind kind) { return kind == EntryKind::kCloseVote; });
 }
 
 uint64_t OrderQueue::hides_lines_from() const {
@@ -298,10 +306,22 @@ void OrderQueue::make_way_for_mutes() {
   }
 }
 
+// A council of members has no outages to bridge. But there too, a mute must not go unobeyed while
+// a working host waits for requests or ballots.
+bool OrderQueue::may_spread() const {
+  if (signed_.empty() || !replica_.ledger().moderator(replica_.id())) return false;
+  if (replica_.store.is_kept()) return true;
+  const uint64_t unpassable = std::min(requests_.oldest_but_text(), first_closing());
+  return replica_.host.age() < kHostIsGoneAfter &&
+         std::ranges::any_of(signed_, [&](const Signed& order) {
+           return order.place.serial > unpassable &&
+                  traits_of(order.kind).meanwhile != Meanwhile::kWaits;
+         });
+}
+
 // Once the members hold one unsaved order, later ones are spread at once, since they may undo it.
 void OrderQueue::spread(Alarm& alarm) {
-  if (signed_.empty() || !replica_.store.is_kept() || !replica_.ledger().moderator(replica_.id()))
-    return;
+  if (!may_spread()) return;
   const Time due = timer_.unanswered_since() + kSpreadAfter;
   if (replica_.now() < due && !is_in_outage(replica_) &&
       std::ranges::none_of(signed_, &Signed::is_spread)) {
@@ -331,15 +351,15 @@ ByteView OrderQueue::poll(std::span<uint8_t> buffer,
     if (replica_.ledger().is_superseded(entry)) continue;
     // This order must be stored after the unsaved ones that its author knew of, or they could undo
     // it. The host stores those.
-    const bool has_turn = !unsaved_.holds_one_ahead_of(entry);
+    const bool has_turn = !unsaved_.holds_one_ahead_of(entry, order.place.last_held);
     if (waits_for_lines(order.kind)) {
       // The host stores unsaved limits on chat by itself, in the order in which they were given.
       const bool is_left_to_host =
           order.kind == EntryKind::kWhoMayChat && unsaved_.holds(entry) && !entry.follows_requests;
       is_slow_lane_stuck = is_slow_lane_stuck || !has_turn || is_left_to_host ||
-                           requests_.oldest() < order.serial || lines_wait_for(order.kind);
+                           requests_.oldest() < order.place.serial || lines_wait_for(order.kind);
       if (is_slow_lane_stuck) continue;
-    } else if (!has_turn || (unpassable < order.serial && !order.is_enquiry)) {
+    } else if (!has_turn || (unpassable < order.place.serial && !order.is_enquiry)) {
       break;
     }
     // The host may hold up an offer with a closing, which must not delay the orders before it.

@@ -48,8 +48,11 @@ class OrderQueue {
   OfferTimer& timer() { return timer_; }
 
   size_t size() const { return unsigned_.size() + signed_.size(); }
-  // This run's other requests must wait from this serial on, or it is UINT64_MAX.
-  uint64_t holds_back_from() const;
+  // This run's other requests must wait from this serial on, or it is UINT64_MAX. Those below
+  // `awaited` are needed by another moderator's order.
+  uint64_t holds_back_from(uint64_t awaited) const;
+  // The serial of this run's first closing of a vote, or UINT64_MAX.
+  uint64_t first_closing() const;
   // Its lines must not be shown from this serial on, because the order that they wait for would in
   // turn wait for them.
   uint64_t hides_lines_from() const;
@@ -58,16 +61,22 @@ class OrderQueue {
   Time unanswered_since() const { return has_offer_ ? timer_.unanswered_since() : kNever; }
 
  private:
+  // When an order was given, among this run's requests and among the unsaved orders that it holds.
+  struct Place {
+    uint64_t serial = 0;
+    uint64_t last_held = 0;
+  };
+
   struct Unsigned {
     Request request;
-    uint64_t serial = 0;
+    Place place;
     Sighting sighting;
     Knowledge knowledge = Knowledge::kUnsure;
   };
 
   struct Signed {
     std::optional<Request> request;  // none if nobody waits for its answer
-    uint64_t serial = 0;
+    Place place;
     EntryKind kind{};
     Bytes body;
     bool is_enquiry = false;
@@ -80,11 +89,12 @@ class OrderQueue {
   Ledger foresee_waiting_orders() const;
   // Returns false if an enquiry had to be signed instead.
   bool sign(Unsigned& given);
-  Signed& enqueue(std::optional<Request> request, uint64_t serial, Entry order);
+  Signed& enqueue(std::optional<Request> request, Place place, Entry order);
   void take_verdict(const Signed& order, const Entry& entry, const Outcome& outcome);
   bool is_for_next_meeting(const Entry& order) const;
   void use_up_superseded();
   void make_way_for_mutes();
+  bool may_spread() const;
   uint64_t oldest(const auto& is_of_kind) const;
   void end_enquiry(Verdict verdict);
   void give_up_those_not_awaited(bool has_skipped);

@@ -198,11 +198,21 @@ uint64_t RequestQueue::newest_but_text() const {
   return newest;
 }
 
-bool RequestQueue::has_ballot(uint64_t before) const {
-  return std::ranges::count(numbered_, EntryKind::kBallot, &Numbered::kind) > 0 ||
-         std::ranges::any_of(unnumbered_, [before](const Unnumbered& each) {
-           return each.request.kind == RequestKind::kVote && each.serial < before;
-         });
+uint64_t RequestQueue::first_text_after(uint64_t serial) const {
+  for (const Unnumbered& each : unnumbered_) {
+    if (each.serial > serial && lanternhall::has_text(each.request.kind)) return each.serial;
+  }
+  return UINT64_MAX;
+}
+
+uint64_t RequestQueue::oldest_ballot() const {
+  for (const Numbered& request : numbered_) {
+    if (request.kind == EntryKind::kBallot) return request.serial;
+  }
+  for (const Unnumbered& each : unnumbered_) {
+    if (each.request.kind == RequestKind::kVote) return each.serial;
+  }
+  return UINT64_MAX;
 }
 
 bool RequestQueue::has_text() const {

@@ -61,8 +61,10 @@ class RequestQueue {
   // The serials of the oldest and the newest request that no order may pass, or UINT64_MAX and 0.
   uint64_t oldest_but_text() const;
   uint64_t newest_but_text() const;
-  // A ballot is waiting that is numbered, or whose serial is below `before`.
-  bool has_ballot(uint64_t before) const;
+  // The serial of the first chat or post without a number that came after `serial`, or UINT64_MAX.
+  uint64_t first_text_after(uint64_t serial) const;
+  // The serial of the oldest ballot that has no answer, or UINT64_MAX.
+  uint64_t oldest_ballot() const;
   bool has_text() const;
   bool leave_waits() const { return !numbered_.empty() && !numbered_.back().id; }
   // The numbered request that will give this member its place in the queue of hands.

@@ -26,12 +26,10 @@ bool UnsavedOrders::holds(const Entry& order) const {
   });
 }
 
-// An order that this peer does not hold has only just been given, and so comes after all that it
-// holds.
-bool UnsavedOrders::holds_one_ahead_of(const Entry& order) const {
+bool UnsavedOrders::holds_one_ahead_of(const Entry& order, uint64_t known) const {
   for (const Held& held : held_) {
+    if (held.serial > known) break;
     const Entry other = held.entry();
-    if (other.author == order.author && other.number == order.number) break;
     // Every order may pass an `end`, which may be waiting for a line behind that very order.
     const OrderLane lane = lane_of(other.kind);
     if (other.author != order.author && other.kind != EntryKind::kEnd &&
@@ -39,6 +37,12 @@ bool UnsavedOrders::holds_one_ahead_of(const Entry& order) const {
       return true;
   }
   return false;
+}
+
+const UnsavedOrders::Held* UnsavedOrders::first(EntryKind kind) const {
+  const auto found =
+      std::ranges::find(held_, kind, [](const Held& held) { return held.entry().kind; });
+  return found == held_.end() ? nullptr : &*found;
 }
 
 bool UnsavedOrders::holds_any_that_lasts() const {

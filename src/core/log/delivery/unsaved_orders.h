@@ -38,8 +38,10 @@ class UnsavedOrders {
 
   const std::list<Held>& all() const { return held_; }
   bool holds(const Entry& order) const;
-  // Another run's order came here first, and must be stored first.
-  bool holds_one_ahead_of(const Entry& order) const;
+  // Another run's order must be stored first. `known` is last_serial() when the order was given.
+  bool holds_one_ahead_of(const Entry& order, uint64_t known) const;
+  // The first order that is held of that kind, or null.
+  const Held* first(EntryKind kind) const;
   // One of them would have an effect beyond this meeting.
   bool holds_any_that_lasts() const;
   // The id of the last order of another moderator that will decide the same subject, or 0.

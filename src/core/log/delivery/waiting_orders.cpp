@@ -23,14 +23,17 @@ bool WaitingOrders::mutes_own_microphone(const Entry& order, const Outcome& outc
          !(own && own->member.chairs());
 }
 
-void WaitingOrders::note_limits(const Ledger& later) {
-  const Ledger& ledger = replica_.ledger();
-  // A limit that is in the log but is not held as unsaved is about to be applied anyway.
-  if (unsaved_.all().empty()) return;
+void WaitingOrders::foresee(Limit& limit, bool (Ledger::*allows)(MemberId) const,
+                            const Ledger& later) const {
+  const std::set<MemberId> were_allowed = std::exchange(limit, {}).allowed;
   for (const Member& member : later.roster().members()) {
-    if (!later.may_speak(member.id) && ledger.may_speak(member.id)) audience_.push_back(member.id);
-    if (!later.may_share(member.id) && ledger.may_share(member.id))
-      barred_screens_.push_back(member.id);
+    const bool is_allowed = (replica_.ledger().*allows)(member.id);
+    if (!(later.*allows)(member.id)) {
+      if (is_allowed) limit.foreseen.barred.push_back(member.id);
+    } else if (is_allowed || were_allowed.contains(member.id)) {
+      limit.allowed.insert(member.id);
+      if (!is_allowed) limit.foreseen.freed.push_back(member.id);
+    }
   }
 }
 
@@ -39,8 +42,10 @@ void WaitingOrders::try_orders() {
   std::erase_if(own_mutes_, [&](const Entry& mute) { return !ledger.awaits(mute); });
   silenced_.clear();
   kicked_.clear();
-  audience_.clear();
-  barred_screens_.clear();
+  if (unsaved_.all().empty()) {
+    speech_ = sharing_ = {};
+    has_told_of_limit_ = false;
+  }
   if (unsaved_.all().empty() && !replica_.any_uncommitted(silences)) return;
 
   Ledger later = ledger;
@@ -67,7 +72,12 @@ void WaitingOrders::try_orders() {
       note(order, later.foresee(order));
   }
 
-  note_limits(later);
+  // A limit that is in the log but is not held as unsaved is about to be applied anyway.
+  if (!unsaved_.all().empty()) {
+    foresee(speech_, &Ledger::may_speak, later);
+    foresee(sharing_, &Ledger::may_share, later);
+    has_told_of_limit_ |= !speech().allows(replica_.id(), true);
+  }
   // A newcomer may inherit a mute with its name, and a later order may have lifted either kind.
   for (const MemberId member : later.roster().all_silenced()) {
     if (!ledger.roster().silenced(member)) silenced_.push_back(member);
@@ -92,9 +102,9 @@ void WaitingOrders::review() {
   const Ledger& ledger = replica_.ledger();
   const std::tuple inputs(ledger.applied(), replica_.store.end(), unsaved_.last_serial());
   if (std::exchange(tried_, inputs) != inputs) {
-    const std::tuple before(silenced_, audience_, barred_screens_);
+    const std::tuple before(silenced_, speech(), sharing());
     try_orders();
-    if (std::tie(silenced_, audience_, barred_screens_) != before) replica_.revision.raise();
+    if (std::tie(silenced_, speech(), sharing()) != before) replica_.revision.raise();
   }
   std::erase_if(shunned_, [this](MemberId member) { return !kicks(member); });
   // Kicked members are ignored only in an outage. Under a council of members, a kick may need its

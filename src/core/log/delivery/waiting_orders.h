@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/log/delivery/unsaved_orders.h"
+#include "core/membership/foreseen_limit.h"
 
 namespace lanternhall::control {
 
@@ -21,9 +22,11 @@ class WaitingOrders {
   // May be called only while this peer's ledger is current.
   void review();
   const std::vector<MemberId>& silenced() const { return silenced_; }
-  // The members who will not be allowed to speak, and to share a screen.
-  const std::vector<MemberId>& audience() const { return audience_; }
-  const std::vector<MemberId>& barred_screens() const { return barred_screens_; }
+  const ForeseenLimit& speech() const { return speech_.foreseen; }
+  const ForeseenLimit& sharing() const { return sharing_.foreseen; }
+  // One of the orders that are still waiting has taken this peer's right to speak, and so has
+  // switched its devices off.
+  bool has_told_of_limit() const { return has_told_of_limit_; }
   // The members whose kicks are waiting. They are sent no chat.
   const std::vector<MemberId>& kicked() const { return kicked_; }
   bool kicks(MemberId member) const { return std::ranges::count(kicked_, member) > 0; }
@@ -44,16 +47,22 @@ class WaitingOrders {
   void report(std::vector<MemberId> ahead);
 
  private:
+  struct Limit {
+    ForeseenLimit foreseen;
+    std::set<MemberId> allowed;  // as of the last time that waiting orders were tried
+  };
+
   void try_orders();
-  void note_limits(const Ledger& later);
+  void foresee(Limit& limit, bool (Ledger::*allows)(MemberId) const, const Ledger& later) const;
   bool mutes_own_microphone(const Entry& order, const Outcome& outcome, const Ledger& later) const;
 
   Replica& replica_;
   const UnsavedOrders& unsaved_;
   std::tuple<Position, LogEnd, uint64_t> tried_;  // the inputs of try_orders()
   std::vector<MemberId> silenced_;
-  std::vector<MemberId> audience_;
-  std::vector<MemberId> barred_screens_;
+  Limit speech_;
+  Limit sharing_;
+  bool has_told_of_limit_ = false;
   std::vector<MemberId> kicked_;
   std::vector<MemberId> shunned_;
   std::set<MemberId> informed_;  // the roster of the meeting in which the shunning began
