@@ -6,7 +6,7 @@
 
 **Cause.** The 30 s were meant for someone who starts three servers in turn and waits for each. The certificate's metric was missing while there was none. Prometheus's `increase()` counts nothing for a series' first sample.
 
-**Fix.** One of three is healthy only while it serves. The certificate's metric is 0 without a certificate, and has an alert for that. The alert for lost writes also looks at a series that is new or has restarted.
+**Fix.** One of three is healthy only while it serves. The certificate's metric is 0 without a certificate, and has an alert for that. The alert for lost writes also looks at a series that is new or has restarted. A loss that the start itself finds, from the machine's memory, is counted too.
 
 **Tests.** `test_a_server_that_waits_for_the_others_is_not_healthy`, `test_a_missing_certificate_shows_in_the_metrics` and `tests/operating/alerts_test.yml`.
 

@@ -177,3 +177,20 @@ def test_a_server_that_waits_for_the_others_is_not_healthy(call: Call) -> None:
     server.options += ["--servers", names, "--urls", urls, "--page-url", urls.split(",")[0]]
     server.start()
     assert not server.is_healthy()
+
+
+def test_a_store_that_was_set_back_in_place_counts_as_lost_writes(call: Call) -> None:
+    server = Watched(call)
+    server.start()
+    ada = call.add(servers=server.address)
+    ada.chat().acked()
+    server.kill()
+    earlier = {file: file.read_bytes() for file in server.folder.glob("keeper.db*")}
+    server.start()
+    ada.chat().acked()
+    assert server.shows("forgotten_total 0")
+    server.kill()
+    for file, content in earlier.items():
+        file.write_bytes(content)
+    server.start()
+    wait_until(lambda: server.shows("forgotten_total 1"), "the loss to be counted", 20)

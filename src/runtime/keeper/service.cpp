@@ -163,6 +163,7 @@ Service::Status Service::status() const {
     if (total.read_failure.empty()) total.read_failure = one.read_failure;
     total.polled_at = std::min(total.polled_at, one.polled_at);
   }
+  if (began_with_a_loss_) ++total.counters.times_forgotten;
   return total;
 }
 
@@ -208,6 +209,7 @@ ServerConfig Service::config_for(const ServiceOptions& options) {
   if (owner == key && !is_ordered && writer_.was_rolled_back()) {
     is_copy_ = true;
     restore = !has_partners_;
+    began_with_a_loss_ = restore && !writer_.is_backup();
   }
   if (!is_copy_) writer_.adopt();
   finalises_itself_ = !owner && !options.page_is_elsewhere;

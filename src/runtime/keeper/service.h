@@ -122,6 +122,7 @@ class Service {
   size_t place_;
   bool has_moved_;
   bool is_copy_ = false;
+  bool began_with_a_loss_ = false;  // of which the operator may not know
   bool finalises_itself_ = false;
   const std::shared_ptr<Commons> commons_ = std::make_shared<Commons>();
   std::filesystem::path key_file_;
