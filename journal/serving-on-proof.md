@@ -16,6 +16,7 @@ three empty ones. `models/keeper_disks.pml` has the rules, in 4.4 million states
 | | A new era for each group | Chosen. Every release stores and obeys eras. The backup's calls must be reopened, and newer calls go on. It rests on dates only for availability: a backup whose era is the higher one waits. |
 | How to tell growth from two lost disks | An identity for each store, and proof that a place has never had another | Not built. It needs a new field in `Follow`, and a server that became sound without having met the third's first store vouches wrongly. |
 | | The lone server says that it holds all | Chosen. `began_alone` and `is_restored` were already on the wire. Partners pledge to it until it stops saying so. |
+| `--restore` beside two sound partners | Only catch up | Not built. Partners that were rolled back unnoticed seem sound, and `--restore` is the operator's only way to say that they are not. A backup needs no `--restore` there, and nothing advises one any more. |
 | Stale cursors | Ignore a cursor into another store | Not enough, since a server that caught up from its own backup keeps its store. It is also too much, since such a cursor is what exposes a machine that was left. `Meta::lost_through` stays. |
 
 No message changed, and the only new stored field is the lease below.

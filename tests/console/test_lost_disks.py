@@ -1,12 +1,15 @@
 """What the operator of servers is told after a mishap, and that doing it works."""
 
+import re
+import shlex
 import shutil
 import sqlite3
+import subprocess
 from contextlib import closing
 
 import pytest
 
-from harness import Call, wait_until
+from harness import PROGRAM, Call, wait_until
 from harness.keeper import Hosts, Server
 from harness.preload import preload
 
@@ -74,7 +77,8 @@ def test_two_replacements_wait_until_the_survivor_is_restored(
     assert not any("has caught up" in server.log.read_text() for server in lost)
 
     stop(survivor)
-    assert survivor.run("--restore")[0] == 0
+    advice = re.findall("run: lanternhall (rendezvous .+)", survivor.log.read_text())[-1]
+    subprocess.run([PROGRAM, *shlex.split(advice)], check=True)
     survivor.start()
     for server in lost:
         server.wait_until_it_says("has caught up")

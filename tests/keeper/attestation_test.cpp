@@ -1,5 +1,7 @@
 #include <utility>
 
+#include "core/keeper/server/checksum.h"
+#include "core/keeper/server/journal.h"
 #include "core/keeper/server/pledge.h"
 #include "keeper/three_servers.h"
 
@@ -370,6 +372,26 @@ TEST_F(StaleCopy, DoesNotDiscreditPartnersWhoseLostRunsHadAWrongDate) {
     bed.server(server).shift_date(bed.now, -24h);
   }
   replace_both_other_disks_in_turn(kLongAgo);
+  expect_all_to_serve_after_restarting_together();
+}
+
+TEST_F(StaleCopy, DoesNotDiscreditPartnersThatWereRefilledUnderTheFirstRelease) {
+  replace_both_other_disks_in_turn(kLongAgo);
+  for (const size_t server : {1, 2}) {
+    reboot(server);
+    ASSERT_TRUE(comes_to_serve(server));
+  }
+  for (const size_t server : {1, 2}) {
+    bed.server(server).stop();
+    Batch disk = bed.server(server).disk();
+    Meta meta = decode<Meta>(content_of(bed.suite, disk.meta, {}).value()).value();
+    meta.lost_through = 0;
+    disk.meta = encode(meta);
+    const Checksum checksum = checksum_of(bed.suite, disk.meta, {});
+    disk.meta.resize(disk.meta.size() + sizeof checksum);
+    Writer(std::span(disk.meta).last(sizeof checksum)).fixed(checksum);
+    bed.server(server).replace_disk(disk);
+  }
   expect_all_to_serve_after_restarting_together();
 }
 

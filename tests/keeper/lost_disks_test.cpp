@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <utility>
 
 #include "keeper/three_servers.h"
@@ -163,6 +165,22 @@ TEST_F(LostDisks, ARestoreVouchesForNothingOnceALaterOneIsKnown) {
   bed.server(1).stop();
   bed.heal();
   EXPECT_FALSE(comes_to_serve(2));
+}
+
+// All three disks are then as they would be if nothing had been written. The operator alone knows
+// better, which is why a restore is obeyed even beside partners that seem sound.
+TEST_F(LostDisks, KnownIssueTwoDisksThatAreRolledBackUnnoticedLoseNothing) {
+  store_without_the_first();
+  for (const size_t server : {1, 2}) {
+    bed.server(server).lose_power();
+    bed.restart(server, backup);
+  }
+  bed.heal();
+  ASSERT_TRUE(all_come_to_serve());
+  const Texts inherited = inherited_without(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(inherited, Contains("missed by the first")), "missed");
+  restore(0);
+  expect_a_reopening_to_be_needed();
 }
 
 // The restored server stops hearing its partners at some moment. If they go on without it, it must

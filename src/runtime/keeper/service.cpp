@@ -111,26 +111,6 @@ void Service::acknowledge_activity(const ActivityBatches& batches) {
       [&](size_t shard) { shards_[shard]->server().acknowledge_activity(batches[shard].through); });
 }
 
-std::string Service::reason_to_wait() const {
-  const Status now = status();
-  if (now.counters.of_other_versions > 0)
-    return "the keeper is waiting for a server that runs another release. Upgrade all three";
-  if (now.lacks_proof) {
-    return "the keeper is waiting, because the three servers cannot prove that they hold every "
-           "event that they confirmed. Too many of their folders are empty, old or copies. If a "
-           "server's own folder still exists, put it back, with --moved if it was copied. "
-           "Otherwise stop the server with the latest folder, run it once with --restore, and "
-           "start it again. Every call must then be reopened";
-  }
-  return fmt::format(
-      "the keeper is waiting to catch up with the other two servers. All three need the same key "
-      "file and the same --servers, and must reach each other by UDP. If one is gone for good, "
-      "replace it{}",
-      has_moved_ ? ". After a move, this server's name must lead here at both of the others. If it "
-                   "moved while one of them was down, the wait can last 11 minutes"
-                 : "");
-}
-
 void Service::tell_of_wait() {
   patience_.set(loop_.now() + kTellOfWaitAfter);
   const std::string reason = reason_to_wait();

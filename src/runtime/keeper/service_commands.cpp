@@ -1,10 +1,11 @@
 // The part of Service that watches for what needs one of the operator's commands: a stop whose
-// length is unknown, and an upgrade that is not finalised.
+// length is unknown, a wait for partners, and an upgrade that is not finalised.
 
 #include <fmt/format.h>
 
 #include "runtime/keeper/shard.h"
 #include "runtime/keeper/stop_length.h"
+#include "runtime/net/addresses.h"
 
 namespace lanternhall::keeper {
 namespace {
@@ -81,6 +82,29 @@ std::string Service::obstacle_to_finalising(const Status& now) const {
                              to_string(partner->running), to_string(this_release()));
   }
   return now.condition == Condition::kServing ? "" : "the server has yet to catch up";
+}
+
+std::string Service::reason_to_wait() const {
+  const Status now = status();
+  if (now.counters.of_other_versions > 0)
+    return "the keeper is waiting for a server that runs another release. Upgrade all three";
+  if (now.lacks_proof) {
+    return fmt::format(
+        "the keeper is waiting, because the three servers cannot prove that they hold every "
+        "event that they confirmed. Too many of their folders are empty, old or copies. If a "
+        "server's own folder still exists, put it back. "
+        "Otherwise restore the server with the latest folder, after which every call must be "
+        "reopened. If that is this one, stop it, and before you start it again, run: lanternhall "
+        "rendezvous --restore --listen '{}' --state-dir {}",
+        to_string(threads_.address()), shell_word(folder_.path()));
+  }
+  return fmt::format(
+      "the keeper is waiting to catch up with the other two servers. All three need the same key "
+      "file and the same --servers, and must reach each other by UDP. If one is gone for good, "
+      "replace it{}",
+      has_moved_ ? ". After a move, this server's name must lead here at both of the others. If it "
+                   "moved while one of them was down, the wait can last 11 minutes"
+                 : "");
 }
 
 std::string Service::unfinished_upgrade() const {
