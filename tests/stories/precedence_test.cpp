@@ -183,6 +183,35 @@ TEST_F(Precedence, AClosingWaitsForBallotsBehindAnEarlierKickOrLimit) {
   expect_acked({closing});
 }
 
+TEST_F(Precedence, AKickBehindAClosingDoesNotWaitForItsTargetsFloodAndBallot) {
+  hold_vote();
+  for (int pastes = 0; pastes < 100; ++pastes) paste("di");
+  cast("di");
+  call.order("ada", kCloseVote, "");
+  EXPECT_EQ(call.await(call.order("ada", kKick, "di"), 3s), Answer::kAcked);
+}
+
+TEST_F(Precedence, AHandDoesNotWaitForAnEarlierRunsOrderThatIsBehindItsOwnKick) {
+  ask("ada", kPromote, "bo");
+  call.join("ed");
+  call.place("bo", "cy");
+  lose_server();
+  call.partition({"bo", "cy"});
+  call.submit("bo", {.kind = kSetTitle, .text = "old"});
+  call.run_for(300ms);
+  call.kill("bo");
+  call.heal();
+  call.partition({"cy"});
+  call.restart("bo");
+  call.run_for(6s);
+  const std::vector asked{call.order("bo", kRaiseHand, ""), call.order("bo", kKick, "di")};
+  call.run_for(2s);
+  call.heal();
+  call.run_for(5s);
+  call.set_rendezvous_up(true);
+  expect_acked(asked);
+}
+
 TEST(AMuteBehindAClosing, IsObeyedAtOnceUnderACouncilOfMembers) {
   Story call(seated_members({.video_kbps = 0}));
   call.join_all({"ada", "bo", "cy", "di"});

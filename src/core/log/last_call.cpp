@@ -12,7 +12,7 @@ constexpr Duration kAskAgainAfter = kPatience / 4;
 
 }  // namespace
 
-bool LastCall::is_over(Replication& replication) {
+bool LastCall::is_over(Replication& replication, std::span<const MemberId> kicked) {
   const std::optional<voting::Vote>& vote = replica_.whole_ledger().vote();
   if (!vote || !vote->is_open) return true;
   if (is_in_outage(replica_)) return false;
@@ -24,10 +24,12 @@ bool LastCall::is_over(Replication& replication) {
   // kept on the roster.
   if (now - began_at_ > kExpireAfter) return true;
 
-  bool is_awaited = replica_.attendance.ballot_waits();
+  const auto is_kicked = [&](MemberId id) { return std::ranges::count(kicked, id) > 0; };
+  bool is_awaited = replica_.attendance.ballot_waits() && !is_kicked(replica_.id());
   for (Progress& member : replication.members()) {
     const bool is_silent = member.silent_since < now - kAnswersWithin;
-    if (is_silent || (member.answered_through >= began_at_ && !member.ballot_waits)) continue;
+    const bool has_no_ballot = member.answered_through >= began_at_ && !member.ballot_waits;
+    if (is_silent || has_no_ballot || is_kicked(member.run.member)) continue;
     is_awaited = true;
     if (member.last_sent < std::max(began_at_, now - kAskAgainAfter)) replication.prod(member);
   }

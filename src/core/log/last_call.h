@@ -11,8 +11,9 @@ class LastCall {
  public:
   explicit LastCall(Replica& replica) : replica_(replica) {}
 
-  // Must be called again and again while a closing waits. Returns true once it may be stored.
-  bool is_over(Replication& replication);
+  // Must be called again and again while a closing waits. Returns true once it may be stored. It
+  // does not wait for the `kicked`, whose kicks may be waiting behind it.
+  bool is_over(Replication& replication, std::span<const MemberId> kicked);
 
  private:
   Replica& replica_;

@@ -64,7 +64,7 @@ void Outbox::on_applied(const Entry& entry, const Outcome& outcome) {
 
 bool Outbox::awaits_ballots(const Entry& order) {
   return traits_of(order.kind).precedence == Precedence::kAfterBallots &&
-         !last_call_.is_over(role_.leader()->replication());
+         !last_call_.is_over(role_.leader()->replication(), waiting_orders_.kicked());
 }
 
 bool Outbox::holds_up_goodbyes() const {
@@ -94,11 +94,12 @@ bool Outbox::must_wait(const RunId& run, const Submit& submit) {
   if (unsaved_orders_.all().empty()) return false;
   if (first && first->kind == EntryKind::kLeave && holds_up_goodbyes()) return true;
   if (first && is_order(first->kind) && waiting_orders_.kicks(run.member)) return true;
-  return std::ranges::any_of(unsaved_orders_.all(), [&](const UnsavedOrders::Held& held) {
-    const Entry order = held.entry();
-    return order.author.member == run.member && order.author != run &&
-           lane_of(order.kind) == OrderLane::kPrompt;
+  // If the member's own run comes first, that order may be waiting for these very requests.
+  const auto& held = unsaved_orders_.all();
+  const auto own = std::ranges::find_if(held, [&](const UnsavedOrders::Held& each) {
+    return each.entry().author.member == run.member && is_prompt(each);
   });
+  return own != held.end() && own->entry().author != run;
 }
 
 void Outbox::spread_unsaved(bool is_current, Alarm& alarm) {
