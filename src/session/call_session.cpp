@@ -225,7 +225,8 @@ void CallSession::set_devices(Time now, Devices devices, std::optional<RequestId
   // A new folder's switches are on, so asking for that changes nothing.
   switched_on_before_entry_ |=
       !entered_ && devices.microphone && (!before.microphone || devices == before);
-  if ((devices.microphone && !before.microphone) || (devices.camera && !before.camera)) {
+  if ((devices.microphone && !before.microphone) || (devices.camera && !before.camera) ||
+      (devices.screen && !before.screen)) {
     StoredProfile profile = saver_.profile();
     profile.switched_on_after = std::max(profile.switched_on_after, announced_through_);
     saver_.set_profile(std::move(profile));
@@ -351,12 +352,16 @@ std::optional<MicrophoneMuted> CallSession::whole_mute_in(const Event& event) co
 bool CallSession::is_news(const MicrophoneMuted& mute) {
   if (mute.is_by_absence()) return true;
   if (mute.index != 0 && mute.index <= saver_.profile().microphone_muted_at) return false;
-  // One that has no index of its own covers every event before it.
   StoredProfile profile = saver_.profile();
-  profile.microphone_muted_at =
-      std::max(profile.microphone_muted_at, mute.index != 0 ? mute.index : announced_through_);
+  profile.microphone_muted_at = std::max(profile.microphone_muted_at, mute.index);
   saver_.set_profile(std::move(profile));
   return !mute.came_ahead && !precedes_switching_on(mute.index);
+}
+
+// It is reported when it ends, so mutes with later indexes may have come first.
+bool CallSession::is_news_of_lifted_limit(uint64_t index) const {
+  return index > saver_.profile().switched_on_after && !precedes_switching_on(index) &&
+         (devices().microphone || devices().camera || devices().screen);
 }
 
 // Returns whether it switched anything off. An unattended member keeps its switches through all
@@ -387,8 +392,12 @@ void CallSession::note_announced(const Applied& event) {
 }
 
 void CallSession::announce(const Event& event) {
-  const auto* mute = std::get_if<MicrophoneMuted>(&event);
-  if (mute && !(is_news(*mute) && switch_off(*mute))) return;
+  if (const auto* mute = std::get_if<MicrophoneMuted>(&event)) {
+    const bool is_lifted_limit = mute->is_whole_mute && mute->index != 0;
+    if (!(is_lifted_limit ? is_news_of_lifted_limit(mute->index) : is_news(*mute)) ||
+        !switch_off(*mute))
+      return;
+  }
   // Before the listener hears of it, so that a request which it makes in answer counts.
   const std::optional<MicrophoneMuted> whole_mute = whole_mute_in(event);
   const bool is_muted_anew = whole_mute && is_news(*whole_mute);

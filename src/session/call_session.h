@@ -157,6 +157,7 @@ class CallSession final : private Driver {
   std::optional<MicrophoneMuted> whole_mute_in(const Event& event) const;
   void note_announced(const Applied& event);
   bool is_news(const MicrophoneMuted& mute);
+  bool is_news_of_lifted_limit(uint64_t index) const;
   bool switch_off(const MicrophoneMuted& mute);
   void announce(const Event& event);
   void end(const Event& last);

@@ -128,5 +128,18 @@ TEST_F(Audience, ALimitThatCameAndWentUnseenStillSwitchesDevicesOff) {
     EXPECT_THAT(call.diary(name).all<MicrophoneMuted>(), IsEmpty()) << name;
 }
 
+TEST_F(Audience, ALimitThatWasObeyedInAnOutageDoesNotStrikeAgainAsItIsStored) {
+  call.set_rendezvous_up(false);
+  call.order("ada", kWhoMaySpeak, "moderators");
+  call.run_for(3s);
+  const Ticket floor = call.order("ada", kGiveFloor, "bo");
+  call.run_for(3s);
+  ASSERT_EQ(call.diary("bo").all<MicrophoneMuted>().size(), 1U);
+  call.set_rendezvous_up(true);
+  ASSERT_EQ(call.await(floor, 30s), Answer::kAcked);
+  call.run_for(1s);
+  EXPECT_EQ(call.diary("bo").all<MicrophoneMuted>().size(), 1U);
+}
+
 }  // namespace
 }  // namespace lanternhall::story

@@ -61,3 +61,16 @@ def test_a_mute_that_a_new_device_inherits_switches_its_devices_off(call: Call) 
 
     bo.switch_on()
     call.wait_for_media(floor)
+
+
+def test_a_mute_of_all_does_not_hide_a_limit_that_came_and_went_unseen(call: Call) -> None:
+    ada, bo = call.gather(2)
+    bo.pause()
+    ada.request("who_may_speak", to="moderators").acked()
+    ada.request("mute_all").acked()
+    lifted = ada.request("who_may_speak", to="everyone").acked()["index"]
+    bo.kill()
+    call.restart(bo)
+    bo.wait_for("applied", index=lifted)
+
+    bo.wait_for("microphone_off", all_devices=True)

@@ -21,6 +21,14 @@ _BUILT = ROOT / "build-last-release"
 OLD, NEW = Package(_BUILT / "build/lanternhall", _BUILT / "build-wasm/page"), Package(PROGRAM, PAGE)
 
 
+def use_old_server(call: Call) -> None:
+    """A new one would give the call rules that shut old members out."""
+    server = call.rendezvous
+    server.kill()
+    server.program, server.options = OLD.program, ("--state-dir", call.folder / "keeper")
+    server.launch()
+
+
 def hold_a_vote(call: Call, chair: Peer) -> None:
     """Members of both releases must count the same, and show the same fingerprint."""
     voters = [member for member in call.live() if member.state == "connected"]
@@ -96,3 +104,19 @@ def is_shut_out(call: TabCall) -> bool:
     del call.peers[visitor.name]
     assert "needs a later release" in visitor.log.read_text() and not visitor.events("applied")
     return True
+
+
+def test_a_limit_that_was_lifted_before_the_upgrade_switches_nothing_off(call: Call) -> None:
+    use_old_server(call)
+    call.program = OLD.program
+    ada, bo = call.gather(2)
+    for who in "moderators", "everyone":
+        bo.wait_for("applied", index=ada.request("who_may_speak", to=who).acked()["index"])
+    bo.switch_on()
+    bo.stop()
+    bo.run.process.wait()
+    call.program = NEW.program
+    call.restart(bo)
+    bo.chat().acked()
+
+    assert len(bo.events("microphone_off")) == 1

@@ -4,7 +4,7 @@ import pytest
 
 from harness import Call, ImpairedNetwork, Kind, Profile, now, sleep_until
 from harness.programs import is_sanitized
-from tests.upgrade.test_last_release import NEW, OLD
+from tests.upgrade.test_last_release import NEW, OLD, use_old_server
 
 pytestmark = pytest.mark.skipif(is_sanitized(), reason="the last release is built only once")
 
@@ -17,10 +17,7 @@ def test_everyone_hears_and_sees_a_distant_speaker(
     call: Call, network: ImpairedNetwork, releases: str
 ) -> None:
     """The letters are those of the root, the speaker and two listeners."""
-    server = call.rendezvous
-    server.kill()
-    server.program, server.options = OLD.program, ("--state-dir", call.folder / "keeper")
-    server.launch()
+    use_old_server(call)
     network.impair(delay_ms=60)
     peers = []
     for letter in releases:
