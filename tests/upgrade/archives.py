@@ -14,7 +14,7 @@ def unpack(release: str, story: str, call: Call) -> dict[str, Any]:
     for path in (call.folder / "released" / story).iterdir():
         path.rename(call.folder / path.name)
     notes: dict[str, Any] = json.loads((call.folder / "call.json").read_text())
-    notes["events"] = without_ids(notes["events"])
+    notes["printed"], notes["events"] = notes["events"], without_ids(notes["events"])
     call.invite = notes["first_invite"]
     return notes
 

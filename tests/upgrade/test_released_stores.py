@@ -61,6 +61,8 @@ def test_members_go_on_with_every_event_at_its_index(
         first = applied(peer)[0]["index"]
         assert first == 1 or story == "long_chat"
         assert applied(peer)[:stored - first + 1] == notes["events"][first - 1:]
+        for old, new in zip(notes["printed"][first - 1:], peer.events("applied")):
+            assert old.items() <= new.items()  # with the members' ids, if that release had them
         assert peer.events("history")[-1]["id"] == notes["history"]
 
 
