@@ -17,6 +17,7 @@ namespace {
 using keeper::Activity;
 
 constexpr Duration kLookEvery = 500ms;
+constexpr Duration kAnswerWithin = 15s;
 constexpr Duration kFirstRetryAfter = 1s;
 constexpr Duration kLongestWait = 1min;
 // About 60 kB, which is within what web frameworks take by default.
@@ -76,7 +77,7 @@ Json json_of(const Activity& activity, Release finalised) {
 Webhook::Receiver Webhook::Receiver::read(const std::string& url, const std::string& secret_file) {
   constexpr std::string_view kPrefix = "whsec_";
   constexpr size_t kLeastSecretBytes = 24;
-  const std::optional<web::Url> parsed = web::Url::parse(url);
+  const std::optional<Url> parsed = Url::parse(url);
   if (!parsed) {
     throw std::runtime_error(
         "--webhook takes an address such as https://app.example/hooks, with no user name");
@@ -130,12 +131,14 @@ void Webhook::send(const std::string& body, const std::stop_token& stop) const {
       "msg_{:02x}", fmt::join(ByteView(real_suite().hash({}, bytes_of(body))).first(16), ""));
   const std::string time = std::to_string(unix_time() / 1s);
   const std::string signature = signature_of(receiver_.secret, id + '.' + time + '.' + body);
-  const unsigned status = web::post(receiver_.url,
-                                    {{"Content-Type", "application/json"},
-                                     {"webhook-id", id},
-                                     {"webhook-timestamp", time},
-                                     {"webhook-signature", "v1," + signature}},
-                                    body, stop);
+  const HttpRequest request{.url = receiver_.url,
+                            .headers = {{"Content-Type", "application/json"},
+                                        {"webhook-id", id},
+                                        {"webhook-timestamp", time},
+                                        {"webhook-signature", "v1," + signature}},
+                            .body = body,
+                            .patience = kAnswerWithin};
+  const unsigned status = ask_site(request, stop).status;
   if (status / 100 != 2) throw std::runtime_error(fmt::format("it answers {}", status));
 }
 

@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "runtime/keeper/service.h"
-#include "web/post.h"
+#include "runtime/net/http_client.h"
 
 namespace lanternhall {
 
@@ -17,7 +17,7 @@ class Webhook {
     // Throws std::runtime_error, naming the option that is wrong.
     static Receiver read(const std::string& url, const std::string& secret_file);
 
-    web::Url url;
+    Url url;
     Bytes secret;
   };
 

@@ -196,6 +196,14 @@ def test_an_address_that_is_silent_hides_no_other(
         backend.wait_for("started", "joined")
 
 
+def test_an_address_that_connects_and_never_answers_hides_no_other(
+        call: Call, backend: Backend, monkeypatch: pytest.MonkeyPatch) -> None:
+    preload(monkeypatch, call.folder, TWO_ADDRESSES)
+    with socket.create_server(("127.0.0.2", backend.server_port), backlog=100):
+        start(call, backend.options("http://app.example"))
+        wait_until(lambda: backend.events, "a post at the second address", 60)
+
+
 def test_events_after_a_restore_sort_after_those_that_it_lost(call: Call, backend: Backend) -> None:
     server = start(call, backend.options())
     backend.wait_for("started", "joined")
