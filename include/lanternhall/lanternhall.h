@@ -284,11 +284,13 @@ int lh_network_changed(lh_call* call);
 int lh_leave(lh_call* call);
 
 /* These mirror lanternhall/owner.h. The first writes the invite as lh_invite does, and the call's
- * id of 32 characters and a NUL. The second takes an argument, an account or neither. */
+ * id of 32 characters and a NUL. The second takes an argument, an account or neither. The third
+ * writes the new invite. */
 int lh_create_call(const char* rendezvous, const char* owner, int demands_grants, char id[33],
                    char* invite, size_t size);
 int lh_give_order(const char* owner, const char* invite, lh_action action, const char* argument,
                   const char* account);
+int lh_replace_invite(const char* owner, const char* invite, char* new_invite, size_t size);
 
 /* These mirror lanternhall/splicer.h. */
 lh_splicer* lh_splicer_open(lh_track track, uint32_t ssrc, const lh_format* formats, size_t count);

@@ -33,6 +33,8 @@ void give_order(const std::string& owner, const std::string& invite, Action acti
 // The same, for an order about whoever has that account's grant.
 void give_order_on_account(const std::string& owner, const std::string& invite, Action action,
                            std::string_view account);
+// give_order() refuses this order, since its caller must learn the new invite and link.
+OwnedCall replace_invite(const std::string& owner, const std::string& invite);
 
 // The public key of that identity file, which is created if missing, as a grant names a device.
 std::string device_key(const std::string& identity);

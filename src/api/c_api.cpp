@@ -201,6 +201,14 @@ int lh_give_order(const char* owner, const char* invite, lh_action action, const
   });
 }
 
+int lh_replace_invite(const char* owner, const char* invite, char* new_invite, size_t size) {
+  return guarded([&] {
+    required(new_invite);
+    const auto call = lanternhall::replace_invite(text(owner), text(invite));
+    return std::snprintf(new_invite, size, "%s", call.invite.c_str());
+  });
+}
+
 void lh_close(lh_call* call) { delete call; }
 
 int lh_invite(const lh_call* call, char* buffer, size_t size) {

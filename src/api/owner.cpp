@@ -10,7 +10,13 @@ OwnedCall create_call(const NewCall& wishes) { return create_as_owner(wishes); }
 
 void give_order(const std::string& owner, const std::string& invite, Action action,
                 std::string_view argument) {
+  if (action == Action::kReplaceInvite)
+    throw std::runtime_error("refused: nobody would learn the new invite, so use replace_invite");
   order_as_owner(owner, invite, request_for(action, argument));
+}
+
+OwnedCall replace_invite(const std::string& owner, const std::string& invite) {
+  return order_as_owner(owner, invite, {.kind = RequestKind::kReplaceInvite});
 }
 
 void give_order_on_account(const std::string& owner, const std::string& invite, Action action,

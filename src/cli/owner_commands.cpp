@@ -19,6 +19,12 @@ struct OrderOptions {
   std::string account;
 };
 
+void print(const OwnedCall& call) {
+  Json line{{"call", call.id}, {"invite", call.invite}};
+  if (!call.link.empty()) line["link"] = call.link;
+  std::fputs(line_of(line).c_str(), stdout);
+}
+
 void give(const OrderOptions& options) {
   const Verb* verb = find_verb(options.verb);
   if (verb == nullptr) throw CLI::ValidationError("there is no request " + printable(options.verb));
@@ -27,7 +33,8 @@ void give(const OrderOptions& options) {
     throw CLI::ValidationError(options.verb + " needs an argument");
   Request order = request_for(*verb, 0, options.argument);
   order.account = options.account;
-  order_as_owner(options.owner, options.invite, order);
+  const OwnedCall call = order_as_owner(options.owner, options.invite, order);
+  if (order.kind == RequestKind::kReplaceInvite) print(call);
 }
 
 void add_create_command(CLI::App& app) {
@@ -52,9 +59,7 @@ void add_create_command(CLI::App& app) {
                                ", so the call belongs to a new key, which is now stored there";
       std::fputs(log_line(note).c_str(), stderr);
     }
-    Json line{{"call", call.id}, {"invite", call.invite}};
-    if (!call.link.empty()) line["link"] = call.link;
-    std::fputs(line_of(line).c_str(), stdout);
+    print(call);
   });
 }
 

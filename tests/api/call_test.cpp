@@ -84,8 +84,13 @@ TEST_F(Library, AnOwnerCreatesACallAndOrdersFromOutsideInBothLanguages) {
   EXPECT_EQ(lh_give_order(owner.c_str(), invite.c_str(), LH_END, nullptr, nullptr), 0);
   await(*bo, Type::kEnded);
 
-  char id[33];
   char second[512];
+  EXPECT_THROW(give_order(owner, invite, Action::kReplaceInvite), std::runtime_error);
+  ASSERT_GT(lh_replace_invite(owner.c_str(), invite.c_str(), second, sizeof second), 0);
+  EXPECT_NE(std::exchange(invite, second), second);
+  EXPECT_EQ(enter("cy")->invite(), second);
+
+  char id[33];
   ASSERT_GT(lh_create_call(rendezvous.address().c_str(), owner.c_str(), 1, id, second, 512), 0);
   EXPECT_NE(id, made.id);
   Call stranger({.invite = second, .name = "eve", .listen = "127.0.0.1:0"});

@@ -1,5 +1,6 @@
 """What the owner's commands do with their key, their machine and their addressee."""
 
+import json
 import stat
 import subprocess
 import time
@@ -103,3 +104,16 @@ def test_the_owner_turns_the_first_to_come_away(call: Call, backend: Backend) ->
     ada.wait_for("state", state="waiting")
     assert backend.order("turn_away", "ada") == (0, "")
     assert ada.run.process.wait(30) == 1
+
+
+@pytest.mark.parametrize("is_empty", [True, False])
+def test_the_owner_learns_the_invite_that_replaces_the_old_one(call: Call, backend: Backend,
+                                                               is_empty: bool) -> None:
+    if not is_empty:
+        call.add("ada").chat().acked()
+    code, text = backend.order("replace_invite")
+    assert code == 0
+    replaced = json.loads(text)
+    assert replaced["call"] == backend.call["call"] and replaced["invite"] != call.invite
+    call.invite = replaced["invite"]
+    call.add("bo").wait_for("state", state="connected")

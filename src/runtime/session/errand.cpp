@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "core/base/deed.h"
 #include "core/crypto/cipher_suite.h"
 #include "core/crypto/spelling.h"
 #include "runtime/os/entropy.h"
@@ -23,7 +24,6 @@ constexpr Duration kPatience = 30s;
 constexpr Duration kLongestPause = 2s;
 // Visitors knock every second, and in a full lobby every 3.5 s.
 constexpr Duration kVisitorsKnockWithin = 5s;
-constexpr const char* kName = "(owner)";
 
 // The owner has joined from another machine, which ends this run, and the order has not taken
 // effect.
@@ -50,18 +50,13 @@ class Errand final : CallSession::Listener {
  public:
   Errand(CallOptions options, const Secret& identity, std::vector<Request> requests)
       : requests_(std::move(requests)),
+        wants_link_(!options.rendezvous.empty() || asks(RequestKind::kReplaceInvite)),
         native_(loop_, completed(std::move(options)), identity, *this) {}
-
-  // No later command gives the link, so a new call waits for it.
-  OwnedCall create(Time deadline) {
-    wants_link_ = true;
-    native_.when_link_is_known([this] { leave_if_done(); });
-    return run(deadline);
-  }
 
   OwnedCall run(Time deadline) {
     session_.set_devices(boot_time(), {false, false, false});
     std::ignore = session_.watch(boot_time(), {.tiles = 0});
+    native_.when_link_is_known([this] { leave_if_done(); });
     patience_.set(deadline_ = deadline);
     loop_.run();
     if (is_done())
@@ -76,11 +71,12 @@ class Errand final : CallSession::Listener {
 
  private:
   static CallOptions completed(CallOptions options) {
-    options.name = kName;
+    options.name = kOwnersName;
     options.max_children = 0;
     options.service = true;
     return options;
   }
+  bool asks(RequestKind kind) const { return !requests_.empty() && requests_[0].kind == kind; }
   bool is_done() const { return has_asked_ && answered_ == requests_.size(); }
 
   void on_event(const Event& event) override {
@@ -102,21 +98,18 @@ class Errand final : CallSession::Listener {
     if (!change.why.empty() && !is_stopped_) trouble_ = change.why;
     if (change.state == PeerState::kWaiting) {
       refusal_ =
-          "the door is closed, and that key has never been in the call. If it is the owner's, join "
-          "with it once and have a moderator admit it";
+          "the door is closed to that key. Either it is not the owner's, or the host runs release "
+          "0.6.0 and a moderator must first admit it";
       return leave();
     }
-    const bool reopens = !requests_.empty() && requests_[0].kind == RequestKind::kReopen;
+    const bool reopens = asks(RequestKind::kReopen);
     if (change.state != PeerState::kConnected && !(reopens && change.needs_reopening)) return;
     if (std::exchange(has_asked_, true)) return;
     if (answers_visitor()) visitors_due_ = boot_time() + kVisitorsKnockWithin;
     ask();
   }
 
-  bool answers_visitor() const {
-    return !requests_.empty() && (requests_[0].kind == RequestKind::kAdmit ||
-                                  requests_[0].kind == RequestKind::kTurnAway);
-  }
+  bool answers_visitor() const { return asks(RequestKind::kAdmit) || asks(RequestKind::kTurnAway); }
 
   // If this run has only just become the host, those who wait have yet to knock at it.
   void await_knock() {
@@ -136,7 +129,7 @@ class Errand final : CallSession::Listener {
   void leave_if_done() {
     if (!is_done() || (wants_link_ && !native_.is_link_known())) return;
     // Only a host can let the visitor in, and this run may be the only member.
-    if (!answers_visitor() || lobby_.expected == kNobody) return leave();
+    if (!asks(RequestKind::kAdmit) || lobby_.expected == kNobody) return leave();
     patience_.set(std::min(patience_.due(), boot_time() + kVisitorsKnockWithin));
   }
   void leave() {
@@ -151,7 +144,7 @@ class Errand final : CallSession::Listener {
   RequestId last_id_ = 0;
   size_t answered_ = 0;
   Time deadline_;
-  bool wants_link_ = false;
+  bool wants_link_;  // the invite is new, and no later command gives its link
   bool has_asked_ = false;
   bool is_leaving_ = false;
   bool is_displaced_ = false;
@@ -185,10 +178,11 @@ OwnedCall create_as_owner(const NewCall& wishes) {
   if (wishes.demands_grants) require_key(wishes.owner);
   const CallOptions options{.rendezvous = wishes.rendezvous, .token = wishes.token};
   return Errand(options, load_identity(wishes.owner), std::move(orders))
-      .create(boot_time() + kPatience);
+      .run(boot_time() + kPatience);
 }
 
-void order_as_owner(const std::string& owner, const std::string& invite, const Request& order) {
+OwnedCall order_as_owner(const std::string& owner, const std::string& invite,
+                         const Request& order) {
   const Time deadline = boot_time() + kPatience;
   require_key(owner);
   const Invite call = or_throw(read_invite(invite));
@@ -199,8 +193,7 @@ void order_as_owner(const std::string& owner, const std::string& invite, const R
   if (!turn) throw std::runtime_error("refused: earlier orders for that call have not finished");
   for (;;) {
     try {
-      Errand({.invite = to_string(call)}, identity, {order}).run(deadline);
-      return;
+      return Errand({.invite = to_string(call)}, identity, {order}).run(deadline);
     } catch (const Displaced&) {
       if (boot_time() + 2 * kLongestPause > deadline) throw;
       std::this_thread::sleep_for(kLongestPause * random_secret()[0] / 256);

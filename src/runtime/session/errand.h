@@ -8,6 +8,7 @@
 namespace lanternhall {
 
 OwnedCall create_as_owner(const NewCall& wishes);
-void order_as_owner(const std::string& owner, const std::string& invite, const Request& order);
+// Returns the call as it is afterwards. Its link is waited for only if the invite is replaced.
+OwnedCall order_as_owner(const std::string& owner, const std::string& invite, const Request& order);
 
 }  // namespace lanternhall
