@@ -29,7 +29,9 @@ std::string fault_in_grant(const Applicant& applicant, std::string_view name) {
   if (to_hex(grant->call) != call_id_of(applicant.invite)) return "the grant is for another call";
   if (to_base64url(grant->device) != device_of(applicant.identity))
     return "the grant is for another device's key";
-  return grant->name == name ? "" : "the grant is for the name " + printable(grant->name);
+  return trimmed(grant->name) == trimmed(name)
+             ? ""
+             : "the grant is for the name " + printable(grant->name);
 }
 
 }  // namespace
@@ -62,6 +64,8 @@ Result<Membership> membership_of(Applicant applicant) {
   if (!region) return Failure{region.why()};
   applicant.grant = std::string(trimmed(applicant.grant));
   if (std::string fault = fault_in_grant(applicant, *name); !fault.empty()) return Failure{fault};
+  // Every member compares the two names exactly, and a backend may have signed a space at the end.
+  if (!applicant.grant.empty()) *name = read_grant(applicant.grant)->name;
 
   const MemberId member = real_suite().member_id_of_identity(applicant.identity);
   if (applicant.creates_call) {

@@ -18,8 +18,8 @@ class OwnedCall : public testing::Test {
     std::function<void(Grant&, SigningKey&)> spoil;
   };
 
-  OwnedCall()
-      : call({.seed = story_seed(),
+  explicit OwnedCall(uint64_t seed = story_seed())
+      : call({.seed = seed,
               .video_kbps = 0,
               .has_pages = true,
               .first_invite = true,

@@ -2,10 +2,12 @@
 
 import json
 import time
+from types import SimpleNamespace
+from typing import Any
 
 import pytest
 
-from harness import Call, Peer, wait_until
+from harness import ROOT, Call, Peer, wait_until
 from harness.owner import Backend, run
 
 
@@ -153,3 +155,23 @@ def test_the_owners_mute_all_reaches_a_stand_in(call: Call, backend: Backend) ->
     assert backend.order("mute_all") == (0, "")
 
     wait_until(lambda: not bo.run.latest["devices"]["microphone"], "the microphone to go off")
+
+
+def test_a_name_may_end_in_a_space(call: Call, backend: Backend) -> None:
+    for _ in range(2):
+        leave(enter(call, backend, "ada", "u1", "Ada Lovelace "))
+    assert backend.order("kick", "Ada Lovelace") == (0, "")
+
+
+def test_the_manuals_grant_admits_a_long_name_in_any_script(call: Call, backend: Backend,
+                                                            monkeypatch: pytest.MonkeyPatch) -> None:
+    manual = (ROOT / "docs/backend.md").read_text()
+    example: dict[str, Any] = {}
+    exec(manual.partition("```python\n")[2].partition("```")[0], example)
+    user = SimpleNamespace(id="3f2b8c1e-7a4d-4e9b-b6a1-0c5d9e8f7a21", name=48 * "я")
+    device = run("key", call.folder / f"{user.name}.key")[1].strip()
+    monkeypatch.chdir(call.folder)
+
+    member = call.add(user.name, grant=example["grant"](backend.call["call"], device, user))
+
+    member.wait_for("state", state="connected")

@@ -45,7 +45,8 @@ Failure bad(std::string_view claim, std::string_view must_be) {
 
 Result<Grant> read_grant(std::string_view token) {
   if (token.size() > kMaxGrantBytes)
-    return Failure{"the grant is longer than " + std::to_string(kMaxGrantBytes) + " bytes"};
+    return Failure{"the grant is longer than " + std::to_string(kMaxGrantBytes) +
+                   " bytes. Its JSON should have no escapes or spaces"};
   const Failure no_token{"the grant is no JSON Web Token, or was cut short"};
   if (std::ranges::count(token, '.') != 2) return no_token;
   const size_t first = token.find('.');
