@@ -8,6 +8,6 @@
 
 **Fix.** Under the latest rules it forgets whoever left first. No host can mend this under earlier rules, since every member must forget the same device.
 
-**Tests.** `ListedUnderLatestRules.AFullLedgerForgetsWhoeverLeftFirst`.
+**Tests.** `Listed.InAFullLedgerIsWhoeverLeftLast`, which is expected to fail under the earlier rules.
 
 **Cost.** About eight bytes in a snapshot for each absent device.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "keeper/bed.h"
 
@@ -31,6 +32,23 @@ class Withholding : public ::testing::TestWithParam<size_t> {
   Bed bed{GetParam(), 1, {.record_bytes = 200'000, .chat_days = 1}};
   Member& ada = bed.add(1);
 };
+
+// These two are expected to fail. journal/a-proof-of-a-grant-for-servers.md says why.
+TEST_P(Withholding, InACallThatDemandsGrantsAFormerMemberWithoutOneGetsNoLaterText) {
+  const MemberId bo = bed.add(2).id();
+  ASSERT_TRUE(ada.say("demand", {ada.endorsed({Change::Kind::kDemandGrants})}));
+  ASSERT_TRUE(ada.say("visit", {Change::admit(bo), Change::leave(bo)}));
+  chat(ada, "since then");
+  const Texts lines = lines_for(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lines, ElementsAre(">")), "lines");
+}
+
+TEST_P(Withholding, InACallThatDemandsGrantsAStrangerWithoutOneGetsNoEntry) {
+  ASSERT_TRUE(ada.say("demand", {ada.endorsed({Change::Kind::kDemandGrants})}));
+  chat(ada, "a line");
+  const Texts lines = lines_for(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lines, ElementsAre()), "lines");
+}
 
 TEST_P(Withholding, EachReaderGetsTextOnlyFromItsFirstMeetingOn) {
   chat(ada, "one");

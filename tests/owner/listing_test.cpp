@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "core/keeper/server/access_list.h"
 #include "core/log/replica/access_list.h"
@@ -195,11 +196,8 @@ TEST_P(Listed, ModeratorsKeepTheirWarrantsThroughAnyNumberOfOthersChangesOfRole)
   EXPECT_EQ(promotions_of(id_of(1), ledger, cheap_suite()).size(), 1);
 }
 
-INSTANTIATE_TEST_SUITE_P(Rules, Listed, testing::Values(Rules::kThird, Rules::kFourth));
-
-using ListedUnderLatestRules = Listed;
-
-TEST_P(ListedUnderLatestRules, AFullLedgerForgetsWhoeverLeftFirst) {
+// Under the rules of release 0.6.0 this is expected to fail, since their verdicts cannot change.
+TEST_P(Listed, InAFullLedgerIsWhoeverLeftLast) {
   constexpr size_t kPest = 1;
   ASSERT_EQ(join(kPest), Verdict::kAccepted);
   for (size_t visitor = 2; visitor < 1030; ++visitor) {
@@ -208,11 +206,16 @@ TEST_P(ListedUnderLatestRules, AFullLedgerForgetsWhoeverLeftFirst) {
   }
   depart(kPest, EntryKind::kLeave);
   ASSERT_EQ(join(2000), Verdict::kAccepted);
-  EXPECT_EQ(order(EntryKind::kKick, kPest), Verdict::kAccepted);
+  const Verdict kick = order(EntryKind::kKick, kPest);
+  if (GetParam() == Rules::kThird) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kick, Verdict::kAccepted), "kick");
+  } else {
+    EXPECT_EQ(kick, Verdict::kAccepted);
+  }
   EXPECT_EQ(ledger.device(id_of(2)), nullptr);
 }
 
-INSTANTIATE_TEST_SUITE_P(Rules, ListedUnderLatestRules, testing::Values(Rules::kFourth));
+INSTANTIATE_TEST_SUITE_P(Rules, Listed, testing::Values(Rules::kThird, Rules::kFourth));
 
 }  // namespace
 }  // namespace lanternhall::control
