@@ -163,8 +163,9 @@ def test_a_name_may_end_in_a_space(call: Call, backend: Backend) -> None:
     assert backend.order("kick", "Ada Lovelace") == (0, "")
 
 
-def test_the_manuals_grant_admits_a_long_name_in_any_script(call: Call, backend: Backend,
-                                                            monkeypatch: pytest.MonkeyPatch) -> None:
+def test_the_manuals_grant_admits_a_long_name_in_any_script(
+    call: Call, backend: Backend, monkeypatch: pytest.MonkeyPatch
+) -> None:
     manual = (ROOT / "docs/backend.md").read_text()
     example: dict[str, Any] = {}
     exec(manual.partition("```python\n")[2].partition("```")[0], example)
