@@ -6,8 +6,8 @@
 
 **Cause.** Only a demotion outdated earlier grants.
 
-**Fix.** A kick does too. Under the latest rules he comes back as a guest. Under earlier ones the ledger would give him the role, so the host refuses that grant.
+**Fix.** A kick of a moderator does too. Under the latest rules he comes back as a guest. Under earlier ones the ledger would give him the role, so the host refuses that grant.
 
 **Tests.** `People.AGrantFromBeforeAKickDoesNotRestoreTheRole`.
 
-**Cost.** A backend that leaves out `iat` cannot make such an account a moderator by grant again.
+**Cost.** A backend that leaves out `iat` cannot make such an account a moderator by grant again. Until the call's rules are raised, it must sign a guest's grant for it.

@@ -175,6 +175,51 @@ TEST_P(People, OneWhoWaitsAloneThroughAnOutageOutlastsHerGrant) {
   say("laptop", "still here");
 }
 
+TEST_P(People, AllWhoShareAnOutageOutlastTheirGrants) {
+  leave("ada");
+  call.run_for(6min);
+  call.pause("laptop", 40s);
+  call.pause("cy", 55s);
+  call.run_for(70s);
+  for (const char* name : {"laptop", "cy"}) {
+    ASSERT_TRUE(call.is_up(name)) << name;
+    say(name, std::string(name) + " is back");
+  }
+}
+
+TEST_P(People, AnExpiredGrantAdmitsNoSleeperToAMeetingThatOthersHaveBegun) {
+  leave("cy");
+  leave("ada");
+  call.run_for(6min);
+  call.pause("laptop");
+  call.run_for(40s);
+  come_back("ada");
+  say("ada", "for the new board");
+  call.wake("laptop");
+  EXPECT_THAT(why_kept_out("laptop"), HasSubstr("expired"));
+  EXPECT_THAT(call.chats("laptop"), IsEmpty());
+}
+
+TEST_P(People, AfterAnUnbanTheirOtherDevicePassesTheLobbyAndGetsWhatItMissed) {
+  move_promoted_person_to_phone();
+  ASSERT_EQ(ask("ada", kKick, "phone"), "");
+  say("cy", "since then");
+  begin_next_meeting();
+  ASSERT_EQ(ask("ada", kUnban, "phone"), "");
+  ASSERT_EQ(ask("ada", kDoor, "lobby"), "");
+  leave("ada");
+  come_back("laptop");
+  EXPECT_THAT(call.chats("laptop"), ElementsAre("since then"));
+}
+
+TEST_P(People, AKickOfAGuestOutdatesNoGrant) {
+  ASSERT_EQ(ask("ada", kKick, "cy"), "");
+  ASSERT_TRUE(call.run_until([&] { return !call.is_up("cy"); }));
+  ASSERT_EQ(ask("ada", kUnban, "cy"), "");
+  grants["cy"] = {"u3", true, 5min, [](Grant& grant, auto&) { grant.issued = {}; }};
+  EXPECT_TRUE(returns_as_moderator("cy"));
+}
+
 TEST_P(People, AGrantThatExpiresInTheLobbyStillAdmits) {
   ASSERT_EQ(ask("ada", kDoor, "lobby"), "");
   grants["di"] = {"u4", false, 20s};

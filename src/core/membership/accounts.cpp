@@ -87,13 +87,17 @@ bool Ledger::may_go_on(const RunId& run, Duration absence) const {
   const Device* known = device(run.member);
   if (!known || known->boot != run.boot || absence > kLongestBreak) return false;
   if (absence == Duration{} || !is_left_over(run)) return true;
-  // Its meeting has ended during the break. That is harmless only if the meeting never went on
-  // without it and nobody has come since, as when it was alone and the servers were down.
-  const auto has_come_since = [this](const auto& each) {
-    return each.second.incarnation > meeting_ended_ && !each.second.member.is_service;
-  };
-  return (known->presence == Presence::kPresent || known->gone_at > meeting_ended_) &&
-         std::ranges::none_of(devices_, has_come_since);
+  // Its meeting has ended during the break. If it went on without this run first, it is over.
+  if (known->presence != Presence::kPresent && known->gone_at <= meeting_ended_) return false;
+  // Otherwise it has only timed out, as in an outage. The next one is the same meeting if any of
+  // its people have come back, and a later one if only others have come.
+  bool have_others_come = false;
+  for (const auto& [id, each] : devices_) {
+    if (each.incarnation <= meeting_ended_ || each.member.is_service) continue;
+    if (each.has_resumed) return true;
+    have_others_come = true;
+  }
+  return !have_others_come;
 }
 
 // Whether the ledger would make that device a moderator by a grant from before its account lost the
@@ -187,10 +191,24 @@ void Ledger::demote(Device& subject, const Entry& order) {
 void Ledger::ban(Device& subject, const Entry& order) {
   remove(subject, Presence::kKicked);
   if (subject.member.account.empty()) return;
+  bar_other_devices(subject);
+  if (!subject.member.chairs()) return;
   subject.kicked_ms = std::max<uint64_t>(order.time_ms, 1);
   if (rules_ >= Rules::kFourth)
     subject.demoted_ms = std::max(subject.demoted_ms, subject.kicked_ms);
-  bar_other_devices(subject);
+}
+
+// The device is then like any guest who has said goodbye.
+void Ledger::unban(Device& subject) {
+  subject.member.moderator = subject.member.by_grant = false;
+  subject.presence = Presence::kLeft;
+  subject.gone_at = applied_;
+  const Person whose = person_of(subject);
+  if (whose.banned()) return;
+  for (const Device* each : whose.devices) {
+    Device& other = devices_[each->member.id];
+    other.was_barred |= std::exchange(other.is_barred, false);
+  }
 }
 
 void Ledger::bar_other_devices(const Device& banned) {
@@ -209,9 +227,11 @@ Bytes Ledger::encode_absences() const {
   for (const auto& [id, each] : devices_) {
     const bool has_gone = rules_ < Rules::kFourth ? each.presence == Presence::kExpired
                                                   : each.presence != Presence::kPresent;
-    if (has_gone || each.kicked_ms != 0 || each.is_barred || each.known_rules > rules_) {
+    if (has_gone || each.kicked_ms != 0 || each.is_barred || each.was_barred || each.has_resumed ||
+        each.known_rules > rules_) {
       Encoder{out}(place, each.gone_at, is_only_silent(each) ? each.gone_ms : 0, each.kicked_ms,
-                   each.is_barred, each.said_goodbye, each.known_rules);
+                   each.is_barred, each.was_barred, each.has_resumed, each.said_goodbye,
+                   each.known_rules);
     }
     ++place;
   }
@@ -229,8 +249,8 @@ bool Ledger::restore_absences(ByteView bytes) {
     const uint64_t place = in.varint();
     if (place >= all.size()) return false;
     Device& each = *all[place];
-    Decoder{in}(each.gone_at, each.gone_ms, each.kicked_ms, each.is_barred, each.said_goodbye,
-                each.known_rules);
+    Decoder{in}(each.gone_at, each.gone_ms, each.kicked_ms, each.is_barred, each.was_barred,
+                each.has_resumed, each.said_goodbye, each.known_rules);
   }
   return in.ok();
 }

@@ -21,7 +21,7 @@ Reason explain_grant(Verdict verdict) {
       return plainly("the grant has expired. Sign in again");
     case Verdict::kGrantOutdated:
       return plainly(
-          "this moderator's grant was not issued after the account's removal or demotion. Sign in "
+          "this moderator's grant has no `iat` after the account's removal or demotion. Sign in "
           "again");
     case Verdict::kDeviceForgotten:
       return plainly("the call has forgotten this device while it was away. Join again");
@@ -494,7 +494,8 @@ Outcome Ledger::apply_join(const Entry& join) {
   said_goodbye_.erase(join.author.member);
   joined.member.moderator |= creator || joined.member.id == owner_;
   joined.member.is_service = join.is_service;
-  joined.is_barred = false;
+  joined.is_barred = joined.was_barred = false;
+  joined.has_resumed = is_left_over(join.author) && joined.gone_at > meeting_ended_;
   joined.known_rules = join.known_rules;
   orders_await_people_ &= join.is_service;
   const std::string last_account = joined.member.account;
@@ -702,10 +703,8 @@ Outcome Ledger::carry_out(const Entry& request) {
     case EntryKind::kDemote:
       demote(subject, request);
       break;
-    case EntryKind::kUnban:  // it is then like any guest who has said goodbye
-      subject.member.moderator = subject.member.by_grant = false;
-      subject.presence = Presence::kLeft;
-      subject.gone_at = applied_;
+    case EntryKind::kUnban:
+      unban(subject);
       break;
     default:
       apply_muting(request, author, subject);

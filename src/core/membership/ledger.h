@@ -334,6 +334,7 @@ class Ledger {
   void note_latest_device(const std::string& account);
   void demote(Device& subject, const Entry& order);
   void ban(Device& subject, const Entry& order);
+  void unban(Device& subject);
   void bar_other_devices(const Device& banned);
   // The device that the order names, even if its person has since gone on with another.
   const Device* named_by(const Entry& order) const;

@@ -27,9 +27,12 @@ struct Device {
 
   // The snapshots of release 0.6.0 lack the rest, so no verdict rests on them.
   uint64_t gone_ms = 0;    // when it was last dropped, by the clock of that host
-  uint64_t kicked_ms = 0;  // when its account was last kicked, by the servers' date
-  // Its account was banned on another device. It may read nothing until it has joined again.
+  uint64_t kicked_ms = 0;  // when its account was last kicked as a moderator, by the servers' date
+  // Its account was banned on another device. It may read nothing while the ban stands.
   bool is_barred = false;
+  bool was_barred = false;  // that ban has been lifted since it last joined
+  // Its run last joined because its meeting had timed out while it was on the roster.
+  bool has_resumed = false;
   bool said_goodbye = false;          // before it was last dropped, as a closing tab does
   Rules known_rules = Rules::kFirst;  // see Entry
 

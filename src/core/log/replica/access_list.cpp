@@ -92,7 +92,7 @@ Listing listing_after(const Change& change, MemberId member, Listing before) {
 // does who is demoted, is forgotten there, and then recalled.
 std::vector<Change> steps_between(MemberId member, Listing from, Listing to) {
   using enum Listing;
-  if (from == to || to == kModerator) return {};
+  if (from == to || to == kModerator || (from == kNone && to == kLapsed)) return {};
   if (to == kBanned) return {Change::ban(member)};
   if (to == kGuest) return {Change::admit(member)};
   if (to == kFormerGuest && from == kGuest) return {Change::leave(member)};
@@ -116,7 +116,8 @@ Listing listing_of(MemberId member, const Ledger& ledger) {
   if (device->presence == Presence::kKicked) return Listing::kBanned;
   if (device->member.appointed()) return Listing::kModerator;
   if (device->is_barred) return Listing::kNone;
-  if (ledger.has_lapsed(member)) return Listing::kLapsed;
+  // To admit a device that the keeper has forgotten would lose where it may read from.
+  if (device->was_barred || ledger.has_lapsed(member)) return Listing::kLapsed;
   return device->is_former_guest() ? Listing::kFormerGuest : Listing::kGuest;
 }
 
@@ -240,10 +241,13 @@ std::vector<Change> recalls_after(std::span<const Change> changes, const Ledger&
                                   const PeerConfig& config) {
   std::vector<Change> lapsed;
   for (const Change& change : changes) {
-    if (change.kind == Change::Kind::kForget &&
-        listing_of(change.member, ledger) == Listing::kLapsed)
-      lapsed.push_back(
-          recall_by_self(change.member, ledger.device(change.member)->reads_after, config));
+    const Device* device = ledger.device(change.member);
+    const bool unbans = change.kind == Change::Kind::kUnban;
+    if (!device || (!unbans && change.kind != Change::Kind::kForget)) continue;
+    for (const Device* each : unbans ? ledger.person_of(*device).devices : std::vector{device}) {
+      if (listing_of(each->member.id, ledger) == Listing::kLapsed)
+        lapsed.push_back(recall_by_self(each->member.id, each->reads_after, config));
+    }
   }
   return lapsed;
 }

@@ -39,8 +39,8 @@ std::vector<keeper::Change> access_list(const Ledger& ledger, const PeerConfig& 
 std::vector<keeper::Change> recalls(const Ledger& ledger, const LogStore& store,
                                     const PeerConfig& config);
 
-// The same statements for those whom an entry's changes have had the keeper forget, although they
-// have only lapsed. The ledger must just have applied that entry.
+// The same statements for those whom the keeper has forgotten, but must take for lapsed after an
+// entry's changes. The ledger must just have applied that entry.
 std::vector<keeper::Change> recalls_after(std::span<const keeper::Change> changes,
                                           const Ledger& ledger, const PeerConfig& config);
 
