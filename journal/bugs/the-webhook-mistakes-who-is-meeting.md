@@ -8,8 +8,6 @@
 
 **Fix.** It judges by the starts, joins and ends that it reports.
 
-**What is left.** An owner whose orders come every 10 s is a host each time, so no silence is reported.
-
 **Tests.** `Webhook.AMarkThatEndsNoMeetingHidesNeitherItsSilenceNorItsResumption` and `AServiceThatHostsAfterTheEndIsNoMeeting`.
 
 **Cost.** A silence or resumption reads back a few rows, and at most 256.

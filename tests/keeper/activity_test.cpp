@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "core/keeper/wire/channel.h"
+#include "core/keeper/wire/messages.h"
 #include "keeper/bed.h"
 
 // What the first of three servers gives to the operator's webhook.
@@ -75,6 +78,15 @@ TEST_F(Webhook, AJoinIsReportedIfTheWinnerOfAnElectionNeverWrites) {
   EXPECT_THAT(heir.texts(), ElementsAre("first", "joins", "joins"));
 }
 
+// A known issue. The servers cannot tell this winner from one that will never write.
+TEST_F(Webhook, AJoinThatAVerySlowSuccessorDropsIsStillReported) {
+  elect_bo_and_strand_a_join();
+  const std::vector<Activity::Kind> reported = reported_within(25s);
+  bo.lead();
+  ASSERT_TRUE(bo.say("begins"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::count(reported, kJoined), 0), "kJoined");
+}
+
 TEST_F(Webhook, EachSilenceIsToldApartAndFollowedByItsEnd) {
   for (int round = 0; round < 2; ++round) {
     set_cut(ada, {1, 2});
@@ -89,6 +101,29 @@ TEST_F(Webhook, EachSilenceIsToldApartAndFollowedByItsEnd) {
     EXPECT_GT(all[at].heard, all[at - 1].heard);
     EXPECT_GT(all[at].time_ms, all[at - 1].time_ms);
   }
+}
+
+TEST_F(Webhook, AHostThatHearsNobodyIsSilentButStillTheHost) {
+  ada.client.set_unattended(1h);
+  EXPECT_THAT(reported_within(20s), ElementsAre(kSilent));
+  ASSERT_TRUE(ada.say("gives an order"));
+  EXPECT_THAT(reported_within(2min), IsEmpty());
+  bo.client.refresh();
+  bed.run_for(1s);
+  EXPECT_LT(bo.client.view().host_silence, 10s);
+  ada.client.set_unattended(0s);
+  EXPECT_THAT(reported_within(15s), ElementsAre(kResumed));
+}
+
+TEST(UnattendedHost, HasRoomToSaySoBesideTheLongestItem) {
+  constexpr uint64_t kLarge = (uint64_t{1} << 56) - 1;
+  const Reign reign{kLarge, kLarge};
+  const Append append{.reign = reign,
+                      .previous = {UINT32_MAX},
+                      .items = {{reign, Bytes(500), Bytes(kMaxItemBytes - 500)}},
+                      .written = {UINT32_MAX}};
+  const Request request{UINT32_MAX, 1h, append, UINT32_MAX, 100'000h, UINT8_MAX};
+  EXPECT_LE(Header::kBytes + sizeof(uint64_t) + encode(request).size() + kTagBytes, kMaxBytes);
 }
 
 TEST_F(Webhook, AHostThatBeginsAnotherMeetingResumesNothing) {

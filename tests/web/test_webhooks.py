@@ -117,6 +117,27 @@ def test_a_meeting_is_told_from_its_start_to_its_end(call: Call, backend: Backen
     assert events[3]["time_ms"] == ada.events("applied", kind="join")[2]["time_ms"]
 
 
+def test_a_service_that_hosts_hides_no_silence_of_the_people(call: Call, backend: Backend) -> None:
+    start(call, backend.options())
+    ada, bot = call.peers["ada"], call.add("bot", service=True)
+    ada.wait_for_member("join", bot)
+    bot.chat().acked()
+
+    def last_observation() -> str:
+        seen = [event for event in backend.events if event["type"].endswith(("silent", "resumed"))]
+        return str(max(seen, key=lambda event: event["time_ms"])["type"]) if seen else ""
+
+    ada.pause()
+    wait_until(lambda: bot.host_name == "bot", "the service to host")
+    wait_until(lambda: last_observation() == "meeting.silent", "the silence", 60)
+    bot.chat().acked()
+    time.sleep(4)
+    assert last_observation() == "meeting.silent"
+    ada.resume()
+    wait_until(lambda: last_observation() == "meeting.resumed" or
+               any(event["type"] == "meeting.ended" for event in backend.events), "her return", 60)
+
+
 def test_nothing_is_lost_while_the_backend_fails_and_the_server_is_killed(
         call: Call, backend: Backend) -> None:
     backend.status = 500

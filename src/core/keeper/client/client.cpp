@@ -372,6 +372,10 @@ Time Client::deadline() const { return parts_->alarm.due(); }
 
 void Client::stay_connected(bool wanted) { parts_->stays_connected = wanted; }
 
+void Client::set_unattended(Duration length) {
+  parts_->context.unattended_s = static_cast<uint8_t>(std::min<Duration>(length, 255s) / 1s);
+}
+
 void Client::refresh() { parts_->refresh(); }
 
 void Client::on_reconnected(const Address& server) {

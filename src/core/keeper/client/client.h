@@ -170,6 +170,9 @@ class Client {
   // Keeps the connections up and view() fresh, which a member that may have to stand needs. A
   // client that stands, hosts or reads is connected anyway.
   void stay_connected(bool wanted);
+  // For a host that is a service: how long it has heard none of the meeting's people. The servers
+  // take that for the meeting's silence.
+  void set_unattended(Duration length);
   // Asks the servers for a new view() now.
   void refresh();
   // A page's socket to that server was lost and is open again, so the server may have restarted.

@@ -248,6 +248,7 @@ void Connection::send(decltype(Request::body) body) {
   Request request{is_answer ? 0 : ++serial_, path_round_trip(), std::move(body), context_.date()};
   if (std::holds_alternative<Append>(request.body)) {
     was_undated_ = !report_;
+    request.unattended_s = context_.unattended_s;
     if (report_) request.sent = context_.now - server_started_;
   }
   const Bytes datagram =

@@ -28,6 +28,7 @@ struct ClientContext {
     return all;
   }
 
+  uint8_t unattended_s = 0;  // see Client::set_unattended()
   ClientConfig config;
   const CipherSuite& suite = *config.suite;
   Client::Listener& listener;

@@ -14,15 +14,20 @@ constexpr Duration kUnknownSilence = 24h;
 
 }  // namespace
 
-void Record::hear_host(Duration age) {
+// A service that hears nobody is still a host while it is connected, but its meeting is silent.
+void Record::hear_host(Duration age, Duration unattended) {
   const Duration sent = journal_.meta().calendar.now() - age;
   if (host_heard_ && sent < *host_heard_) return;
   const bool is_first = !std::exchange(host_heard_, sent);
-  const bool goes_on = age <= kSilentAfter;
+  // The meeting may have been heard until this server's last run ended.
+  if (is_first && head_.hosting.goes_on) unattended = {};
+  if (unattended >= kSilentAfter) return;
+  meeting_heard_ = std::max(meeting_heard_, sent - unattended);
+  const bool goes_on = age + unattended <= kSilentAfter;
   const bool begins = goes_on && !head_.hosting.goes_on;
   if (begins && head_.hosting.heard != Duration{} && journal_.meta().reported)
-    append_row({id_, Resumption{sent, log().node.end}});
-  if (is_first || begins) set_hosting({sent, goes_on});
+    append_row({id_, Resumption{meeting_heard_, log().node.end}});
+  if (is_first || begins) set_hosting({meeting_heard_, goes_on});
 }
 
 // A host that was being heard when the server stopped counts as heard until then.
@@ -60,7 +65,7 @@ void Record::note_vacancy(const Item& item) {
 
 bool Record::review_hosting() {
   if (!hears_host()) return false;
-  if (journal_.meta().calendar.since(*host_heard_) > kSilentAfter) set_hosting({*host_heard_});
+  if (journal_.meta().calendar.since(meeting_heard_) > kSilentAfter) set_hosting({meeting_heard_});
   return hears_host();
 }
 

@@ -123,8 +123,8 @@ class Record {
   std::optional<Link> reached() const;
 
   static constexpr Duration kSilentAfter = 12s;  // which allows for a host that writes every 5 s
-  // Notes a heartbeat that was sent that long ago.
-  void hear_host(Duration age);
+  // Notes a heartbeat that was sent that long ago. For `unattended`, see Client::set_unattended().
+  void hear_host(Duration age, Duration unattended);
   bool hears_host() const { return host_heard_ && head_.hosting.goes_on; }
   // Returns a day if no host was ever heard, or if the server has since had a stop that it could
   // not time.
@@ -215,6 +215,7 @@ class Record {
   Draft hosts_draft_;
   std::pair<Reign, std::weak_ptr<Draft>> copied_draft_;
   std::optional<Duration> host_heard_;  // a stamp of the calendar, since the record was loaded
+  Duration meeting_heard_{};            // the same, but a service counts only while it hears people
   BatchId batch_ = 0;
   BatchId fate_batch_ = 0;
   std::array<Copy, kMaxServers> copies_;  // as the partners last reported them

@@ -300,7 +300,7 @@ class Server::Parts {
     if (const auto* ballot = std::get_if<Ballot>(&request.body)) {
       answer = elections_.on_ballot(visitor, *ballot);
     } else if (const auto* append = std::get_if<Append>(&request.body)) {
-      answer = on_append(visitor, *append, request.sent);
+      answer = on_append(visitor, *append, request);
     }
     Record* record = record_of(visitor);
     if (const auto* read = std::get_if<Read>(&request.body)) {
@@ -365,7 +365,7 @@ class Server::Parts {
       is_cut_off ? partner.copier().want_now(id, target) : partner.copier().hurry(id);
   }
 
-  Progress on_append(Visitor& visitor, const Append& append, std::optional<Duration> sent) {
+  Progress on_append(Visitor& visitor, const Append& append, const Request& request) {
     using enum Progress::State;
     const Reign& reign = append.reign;
     if (const Record* known = record_of(visitor);
@@ -387,8 +387,9 @@ class Server::Parts {
     const bool is_outbid = record->promises().promised > reign;
     // An outbid host cannot mark a new meeting, so its heartbeat must not make the last one seem to
     // go on.
-    if (sent && (!is_outbid || record->host_silence() < kMeetingEndsAfter))
-      record->hear_host(std::max(context.now - context.started - *sent, {}));
+    if (request.sent && (!is_outbid || record->host_silence() < kMeetingEndsAfter))
+      record->hear_host(std::max(context.now - context.started - *request.sent, {}),
+                        request.unattended_s * 1s);
     if (is_outbid) return {reign, kOutbid};
     // A host that is out of quota gives way when a quorum tells it so. Otherwise no moderator could
     // get in to make room.

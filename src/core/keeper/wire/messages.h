@@ -184,9 +184,11 @@ struct Request {
   // The server's uptime at the moment of sending, as the client reckons it. A request may wait for
   // long in the socket of a frozen server, so one without this does not prove that a host is alive.
   std::optional<Duration> sent;
+  uint8_t unattended_s = 0;  // with an Append: see Client::set_unattended()
 
   static void fields(auto& self, auto& codec) {
     codec(self.serial, self.round_trip, self.date, self.sent, self.body);
+    codec.trailing_extensions(extension<130>(self.unattended_s));
   }
 };
 

@@ -75,6 +75,7 @@ KeeperSeat::KeeperSeat(Replica& replica, const Mandate& mandate)
       opens_(keeper::opens(mandate.by_keeper.value_or(Purpose::kElect))) {
   if (opens_) confirmed_by_ = 0;
   client_.stay_connected(true);
+  if (replica.is_service()) client_.set_unattended(Duration::max());  // until its RollCall knows
 }
 
 bool KeeperSeat::is_responsive() const {

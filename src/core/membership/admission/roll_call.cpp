@@ -14,6 +14,15 @@ bool depends_on_roster(Verdict verdict) {
          verdict == kCallFull || verdict == kAccountPresent;
 }
 
+// A person who has never answered this host does not count as heard, however new the host is.
+Duration time_without(std::span<Progress* const> people, Time now) {
+  Duration least = people.empty() ? Duration{} : Duration::max();
+  for (const Progress* person : people) {
+    if (person->has_answered()) least = std::min(least, person->absence(now));
+  }
+  return least;
+}
+
 }  // namespace
 
 std::vector<Progress*> RollCall::people() {
@@ -121,6 +130,8 @@ void RollCall::see_to_unattended(Unattended& meeting, Alarm& alarm) {
 void RollCall::poll(Alarm& alarm) {
   const Time now = replica_.now();
   const std::vector<Progress*> awaited = people();
+  if (replica_.is_service() && replica_.caught_up())
+    replica_.keeper.open().set_unattended(time_without(awaited, now));
   if (awaited.empty()) {
     missed_people_at_ = kLongAgo;
     return unattended_.reset();
