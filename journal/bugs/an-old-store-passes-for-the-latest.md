@@ -8,6 +8,9 @@
 
 **Fix.** A store of 0.5.0 is a copy if its file was born after its first listed run, or if the file system does not say. A store that lacks a commit of the machine's memory counts as a backup.
 
+A tester then found that a backup which is tried out on the same machine writes the same note, and so made the real store look old. A commit's tag now names its file, and only the store's own note counts:
+`test_a_copy_that_runs_on_the_same_machine_does_not_make_the_store_look_old`.
+
 **Cost.** A folder of 0.5.0 that was ever copied needs `--moved` once.
 
 **What is left.** A rollback in place together with a reboot cannot be told from a rest: `TwinStories.AServerCannotTellARestFromADiskThatWasRolledBackOverAKick`.

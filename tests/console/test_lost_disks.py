@@ -138,6 +138,21 @@ def test_a_folder_that_was_rolled_back_in_place_counts_as_a_backup(call: Call) -
     server.wait_until_it_says("must be reopened")
 
 
+def test_a_copy_that_runs_on_the_same_machine_does_not_make_the_store_look_old(call: Call) -> None:
+    server, drill = Server(call), Server(call, "drill")
+    server.start()
+    hosts = Hosts(call, server)
+    hosts.store_more()
+    stop(server)
+    shutil.copytree(server.folder, drill.folder, ignore=shutil.ignore_patterns("*.socket"))
+    assert drill.run("--restore")[0] == 0
+    drill.start()
+    stop(drill)
+    server.start()
+    hosts.store_more()
+    assert hosts.lost() == 0 and "reopened" not in server.log.read_text()
+
+
 def test_a_backup_loses_its_mark_though_the_first_attempt_fails(
     call: Call, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -70,7 +70,8 @@ void SqliteWriter::mark_commits_on_disk() {
 uint64_t SqliteWriter::mark_commits_in_memory(uint64_t name) {
   memory_mark_ = CommitMark::in_memory(name);
   const auto note = memory_mark_ ? memory_mark_->read() : std::nullopt;
-  was_rolled_back_ = note && note->commit.number > commits_.last.number;
+  was_rolled_back_ =
+      note && note->commit.tag >> 32 == fingerprint_ && note->commit.number > commits_.last.number;
   if (!note || (note->commit != commits_.last && note->commit != commits_.marked))
     return custody_ = random_tag();
   commits_.marked = note->commit;
@@ -160,7 +161,7 @@ void SqliteWriter::commit_waiting() {
     database_.execute("BEGIN IMMEDIATE");
     for (const Job& job : jobs) add(job.shard, *job.batch);
     if (owes_adoption_) adopt();
-    commits_.last = {commits_.last.number + 1, random_tag()};
+    commits_.last = {commits_.last.number + 1, fingerprint_ << 32 | random_tag() >> 32};
     put(put_fact_, kCommitsFact, encode(commits_));
     database_.execute("COMMIT");
     owes_adoption_ = false;

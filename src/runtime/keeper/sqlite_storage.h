@@ -60,7 +60,7 @@ class SqliteWriter {
   void mark_commits_on_disk();
   // Gives ServerConfig::custody.
   uint64_t mark_commits_in_memory(uint64_t name);
-  // That mark named a commit which the store lacks.
+  // That mark named a commit of this very file, which the store lacks.
   bool was_rolled_back() const { return was_rolled_back_; }
 
   // From any thread.
@@ -86,6 +86,8 @@ class SqliteWriter {
 
   std::filesystem::path file_;
   Database database_;
+  // The upper half of each commit's tag, since a copy that runs on this machine shares its mark.
+  const uint64_t fingerprint_ = fingerprint_of(file_);
   Database::Statement drop_row_;
   Database::Statement put_row_;
   Database::Statement put_head_;

@@ -174,6 +174,10 @@ void finalise(Database& store, Release release) {
   store.execute("COMMIT");
 }
 
+uint32_t fingerprint_of(const fs::path& file) {
+  return static_cast<uint32_t>(real_suite().short_hash({}, identity_of(file)));
+}
+
 bool is_copy(Database& store, const fs::path& file) {
   const std::optional<Bytes> fact = fact_in(store, kFileFact);
   return fact ? fact != identity_of(file) : was_used_before_its_birth(store, file);

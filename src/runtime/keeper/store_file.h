@@ -51,6 +51,8 @@ Release finalised_at(Database& store);
 // Raises that, and gives the store that release's format, in one commit.
 void finalise(Database& store, Release release);
 
+// Differs for a copy, but not for a file whose content was put back in its place.
+uint32_t fingerprint_of(const std::filesystem::path& file);
 // It was last used as another file, so a later state of it may exist or have existed.
 bool is_copy(Database& store, const std::filesystem::path& file);
 // It is a copy that `lanternhall backup` has made.
