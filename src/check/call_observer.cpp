@@ -179,6 +179,7 @@ void CallObserver::started(Time now, NodeId node, Disk disk) {
   Parts& parts = parts_->at(now);
   Member& member = parts.call.members[node];
   member.may_vote = ++member.run == 1;
+  member.unvouched_since = member.run == 1 ? kNever : now;
   member.departed = member.kicked;
   member.has_log &= disk != Disk::kEmpty;
   member.lost_disk |= disk != Disk::kIntact;
@@ -288,7 +289,7 @@ void CallObserver::requested(Time now, NodeId node, const Request& request) {
     parts_->pardoned.erase(parts_->call.node_named(request.target));
   if (request.kind == RequestKind::kUnban)
     parts_->pardoned.insert(parts_->call.node_named(request.target));
-  parts_->chair.on_request(request);
+  parts_->chair.on_request(node, request);
   parts_->meetings.on_request(node, request);
   if (request.kind == RequestKind::kTransferHost) parts_->hostless.on_transfer_ordered();
 }
@@ -325,6 +326,7 @@ void CallObserver::on_event(Time now, NodeId node, const Event& event) {
   if (const auto* host = std::get_if<HostChanged>(&event)) {
     parts.call.members[node].named_host = parts.call.node_named(host->name);
     parts.call.members[node].lacks_its_folder &= !parts.call.has_host(node);
+    if (parts.call.has_host(node)) parts.call.members[node].unvouched_since = kNever;
     parts.hostless.on_host_named(node);
   }
   if (const auto* began = std::get_if<HistoryBegan>(&event))
@@ -371,6 +373,8 @@ void CallObserver::on_deliver(Time now, NodeId node, const Delivery& delivery) {
                   call.name_of(stamp->speaker));
   }
   if (stamp->speaker == node) return;
+  if (Time& since = call.members[stamp->speaker].unvouched_since; stamp->captured >= since)
+    since = kNever;
   parts.meetings.on_deliver(node, stamp->speaker, stamp->captured);
   parts.sources.on_used(node,
                         {delivery.packet, stamp->captured, static_cast<uint16_t>(delivery.bytes),

@@ -45,6 +45,42 @@ TEST_F(Meetings, AnEndUnderAWorkingHostIsCaught) {
   EXPECT_EQ(violations(), (Counts{{"order", 1}}));
 }
 
+// Nobody is shown the first meeting's end until the second is over too.
+class MeetingsSeenLate : public Meetings {
+ protected:
+  void second_meeting_ends_after(Duration vacancy) {
+    observer.stopped(now, 0);
+    idle(30s);
+    observer.started(now, 0, Disk::kIntact);
+    begin_hosting(0, 2);
+    add_peer(kStranger);
+    const uint64_t before = index;
+    show(kStranger, before + kNodes + 1,
+         {.kind = kJoin, .from = name(kStranger), .begins_meeting = true});
+    idle(1s);
+    observer.stopped(now, 0);
+    idle(vacancy);
+    for (NodeId node = 0; node < kNodes; ++node)
+      show(1, before + 1 + node, {.kind = kLeave, .from = name(node), .after_meeting = true});
+    show(kStranger, before + kNodes + 2,
+         {.kind = kLeave, .from = name(kStranger), .after_meeting = true});
+  }
+  void show(NodeId node, uint64_t at, Applied event) {
+    event.index = event.time_ms = at;
+    observer.on_event(now, node, event);
+  }
+};
+
+TEST_F(MeetingsSeenLate, MayEndAfterALongVacancy) {
+  second_meeting_ends_after(30s);
+  EXPECT_EQ(violations()["order"], 0);
+}
+
+TEST_F(MeetingsSeenLate, MayNotEndAfterAShortOne) {
+  second_meeting_ends_after(5s);
+  EXPECT_EQ(violations()["order"], 1);
+}
+
 TEST_F(Meetings, OneLostDiskOfThreeExcusesNoEarlyEnd) {
   observer.stopped(now, 0);
   observer.on_server_lost_disk(now + 1ms, 0, 3);

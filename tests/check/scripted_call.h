@@ -54,6 +54,10 @@ class ScriptedCall : public testing::Test {
   // Media flows to every peer that is not starved, while the host has a speaker.
   void play(Duration length);
   void starve(std::set<NodeId> nodes, Duration length);
+  // Time passes, and nobody sends anything.
+  void idle(Duration length) {
+    for (const Time end = now + length; now < end;) observer.tick(now += 100ms);
+  }
   // Plays to the end of the run.
   void finish();
   // Those above 0.

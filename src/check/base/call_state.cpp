@@ -155,6 +155,15 @@ bool CallState::needs_moderator_to_reopen() const {
   return false;
 }
 
+// The servers learn of joins but not of admissions, so behind a closed door they elect no visitor.
+bool CallState::reaches_candidate(NodeId node, Paths paths) const {
+  if (!door_is_closed) return true;
+  for (NodeId other = 0; other < nodes(); ++other) {
+    if (members[other].has_been_in && has_path(node, other, paths)) return true;
+  }
+  return false;
+}
+
 // Any member may host. But parts that all reach the servers share one host, which stays where it is
 // unless another part is larger.
 bool CallState::is_owed_host_by_keeper(NodeId node, Paths paths) const {
@@ -166,8 +175,8 @@ bool CallState::is_owed_host_by_keeper(NodeId node, Paths paths) const {
   };
   if (needs_moderator_to_reopen() || !network.reaches_keeper(node)) return false;
   const NodeId sitting = host();
-  return !can_acknowledge(sitting) || has_path(node, sitting, paths) ||
-         size_of_part(node) > size_of_part(sitting);
+  if (!can_acknowledge(sitting)) return reaches_candidate(node, paths);
+  return has_path(node, sitting, paths) || size_of_part(node) > size_of_part(sitting);
 }
 
 bool CallState::could_have_host(NodeId node, Paths paths) const {
@@ -242,6 +251,17 @@ bool CallState::lacks_parent(NodeId node, Paths paths) const {
 
 bool CallState::is_cut_off(NodeId node, Paths paths) const {
   return !takes_part(node, paths) || lacks_parent(node, paths) || reaches_no_floor(node, paths);
+}
+
+bool CallState::must_keep_silent(NodeId node, Paths paths) const {
+  if (members[node].unvouched_since == kNever || could_have_host(node, paths)) return false;
+  for (NodeId other = 0; other < nodes(); ++other) {
+    const Member& member = members[other];
+    const bool moderates = (other == 0 || member.promoted) && !member.kicked;
+    if (member.has_been_in && (moderates || !member.departed) && !has_path(node, other, paths))
+      return true;
+  }
+  return false;
 }
 
 bool CallState::has_root(NodeId node) const {

@@ -45,6 +45,9 @@ struct Member : MemberTruth {
   bool has_log = false;       // it has applied an event since its disk was last empty
   bool joined = false;        // it has had a place in the tree, in this run
   bool disconnected = false;  // by its own report
+  bool has_been_in = false;   // the log has a join of it
+  // When it restarted, until this run has had a host or has been heard.
+  Time unvouched_since = kNever;
 
   NodeId parent = kNoNode;
   uint32_t parent_run = 0;  // an edge dies with the parent's run
@@ -73,6 +76,7 @@ class CallState {
   std::map<HistoryId, Council> councils;
   Topology network;
   bool excuses_lost_addresses = false;
+  bool door_is_closed = false;  // by a moderator
   // A lone server has lost events, and nobody has reopened the call since.
   bool awaits_reopening = false;
   Time forgot_at = kLongAgo;
@@ -102,6 +106,8 @@ class CallState {
   bool is_voter(NodeId node) const;
   bool holds_floor(NodeId node) const;
   bool is_cut_off(NodeId node, Paths paths = Paths::kTrue) const;
+  // It has restarted, can have no host, and cannot ask someone who may hold an order against it.
+  bool must_keep_silent(NodeId node, Paths paths) const;
   bool reaches_no_floor(NodeId node, Paths paths = Paths::kTrue) const;
   // It is a root, or parents that it reaches lead to one.
   bool has_root(NodeId node) const;
@@ -148,6 +154,7 @@ class CallState {
   void count(Violation kind, NodeId culprit, fmt::string_view reason, fmt::format_args args);
   Quorum quorum_at(NodeId node, HistoryId history, const std::vector<MemberId>& council) const;
   bool needs_moderator_to_reopen() const;
+  bool reaches_candidate(NodeId node, Paths paths) const;
   bool is_owed_host_by_keeper(NodeId node, Paths paths) const;
   bool takes_part(NodeId node, Paths paths) const;
   bool lacks_parent(NodeId node, Paths paths) const;

@@ -119,10 +119,12 @@ bool Topology::is_direct(NodeId a, NodeId b) const {
          (found_ports_.contains({a, b}) && found_ports_.contains({b, a}));
 }
 
-// A NAT lets in only those whom its own peer has written to.
+// A NAT lets in only those whom its own peer has written to. A page's connection ends when either
+// end moves, and the next takes an offer and an answer, which someone else must carry.
 bool Topology::can_write(NodeId from, NodeId to) const {
-  return !unknown_.contains({from, to}) &&
-         (sites_[to].access.nat == Nat::kNone || !unknown_.contains({to, from}));
+  const bool takes_anyone = sites_[to].access.nat == Nat::kNone && !sites_[to].access.is_page &&
+                            !sites_[from].access.is_page;
+  return !unknown_.contains({from, to}) && (takes_anyone || !unknown_.contains({to, from}));
 }
 
 const Topology::Parts& Topology::parts() const {

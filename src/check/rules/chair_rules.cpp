@@ -10,6 +10,8 @@ namespace {
 
 // For a member to get the door's new code, and leave its old room at the rendezvous.
 constexpr Duration kTimeToMove = 2s;
+// For a host that can acknowledge to apply all that the servers have stored.
+constexpr Duration kTimeToApply = 2s;
 
 // A member that missed a reopening may be told of its skip within a longer gap.
 bool has_skipped_indexes(const Forgotten& gap) {
@@ -21,10 +23,11 @@ bool has_skipped_indexes(const Forgotten& gap) {
 
 void ChairRules::on_started(NodeId node) {
   NodeState& state = nodes_[node];
-  state = {.has_joined = state.has_joined,
-           .is_admitted = state.is_admitted,
-           .is_kept_out = is_closed_ && !state.has_joined && !state.is_admitted,
-           .may_know_addresses = state.may_know_addresses};
+  state = {
+      .is_admitted = state.is_admitted,
+      .is_kept_out = call_.door_is_closed && !call_.members[node].has_been_in && !state.is_admitted,
+      .waited_in_doubt = state.waited_in_doubt,
+      .may_know_addresses = state.may_know_addresses};
   const auto runs = [&](NodeId one) { return one == node || call_.members[one].running; };
   for (NodeId other = 0; other < call_.nodes(); ++other) {
     if (runs(other) && !nodes_[other].is_kept_out &&
@@ -38,8 +41,16 @@ void ChairRules::on_started(NodeId node) {
 
 bool ChairRules::is_outside(NodeId node) const {
   const NodeState& state = nodes_[node];
-  return !state.has_joined && !state.is_admitted &&
-         (state.is_kept_out || (state.has_waited && has_had_lobby_));
+  return !call_.members[node].has_been_in && !state.is_admitted &&
+         (state.is_kept_out ||
+          (state.waits_since != kNever && (has_had_lobby_ || is_door_in_doubt())));
+}
+
+void ChairRules::on_request(NodeId node, const Request& request) {
+  if (request.kind != RequestKind::kDoor) return;
+  was_asked_open_ |= request.target == "open";
+  if (request.target != "open" && call_.members[node].has_been_in)
+    unanswered_closings_[{node, request.id}] = call_.now;
 }
 
 void ChairRules::on_event(NodeId node, const Event& event) {
@@ -54,7 +65,10 @@ void ChairRules::on_event(NodeId node, const Event& event) {
     for (uint64_t index = gone->first; index <= gone->last; ++index) on_applied(node, {index});
   } else if (const auto* changed = std::get_if<StateChanged>(&event)) {
     state.has_connected |= changed->state == PeerState::kConnected;
-    state.has_waited |= changed->state == PeerState::kWaiting;
+    if (changed->state == PeerState::kWaiting)
+      state.waits_since = std::min(state.waits_since, call_.now);
+  } else if (const auto* refused = std::get_if<Refused>(&event)) {
+    if (!refused->may_have_applied) unanswered_closings_.erase({node, refused->request});
   } else if (const auto* meeting = std::get_if<MeetingState>(&event)) {
     on_received(node, "the meeting's state");
     state.hands = meeting->hands;
@@ -93,10 +107,10 @@ void ChairRules::follow(NodeId applier, const Applied& event) {
     if (hands != hands_from_.rbegin()->second) hands_from_[event.index] = std::move(hands);
   }
   if (event.kind == kDoor) {
-    is_closed_ = event.text != "open";
-    for (NodeState& state : nodes_) state.is_kept_out &= is_closed_;
+    call_.door_is_closed = event.text != "open";
+    for (NodeState& state : nodes_) state.is_kept_out &= call_.door_is_closed;
   }
-  has_had_lobby_ |= is_closed_ || event.kind == kKick;
+  has_had_lobby_ |= call_.door_is_closed || event.kind == kKick;
   if (const NodeId sent_off = event.kind == kTurnAway ? call_.node_named(name) : kNoNode;
       sent_off != kNoNode)
     nodes_[sent_off].is_admitted = false;
@@ -104,12 +118,13 @@ void ChairRules::follow(NodeId applier, const Applied& event) {
       event.kind == kAdmit || event.kind == kJoin ? call_.node_named(name) : kNoNode;
   if (node == kNoNode) return;
   NodeState& state = nodes_[node];
-  if (event.kind == kJoin && is_closed_ && !state.has_joined && !state.is_admitted) {
+  if (event.kind == kJoin && call_.door_is_closed && !call_.members[node].has_been_in &&
+      !state.is_admitted) {
     call_.violated(Violation::kOutsider, applier,
                    "applied {}'s join at index {}, though nobody had admitted it", name,
                    event.index);
   }
-  (event.kind == kJoin ? state.has_joined : state.is_admitted) = true;
+  (event.kind == kJoin ? call_.members[node].has_been_in : state.is_admitted) = true;
   state.is_kept_out = false;
 }
 
@@ -125,11 +140,28 @@ void ChairRules::report_leak(NodeId node, std::string_view what) {
 void ChairRules::on_datagram(NodeId node, NodeId from) {
   const NodeState& state = nodes_[node];
   if (state.is_kept_out && !state.may_know_addresses && from < call_.nodes() &&
-      nodes_[from].has_joined)
+      call_.members[from].has_been_in)
     report_leak(node, fmt::format("{}'s address", call_.name_of(from)));
 }
 
+// The verdict on a wait at such a door is put off until the log shows whether it was closed.
+void ChairRules::settle_door() {
+  if (!call_.can_acknowledge(call_.host())) hostless_at_ = call_.now;
+  const bool is_known = call_.now - hostless_at_ >= kTimeToApply;
+  for (NodeId node = 0; node < call_.nodes(); ++node) {
+    NodeState& state = nodes_[node];
+    if (is_door_in_doubt() && is_outside(node) && call_.members[node].awake())
+      state.waited_in_doubt = std::max(state.waited_in_doubt, call_.now - state.waits_since);
+    if (is_known && std::exchange(state.waited_in_doubt, {}) > kRecoveryLimit && !has_had_lobby_)
+      call_.violated(Violation::kOrphaned, node, "waited for 6 s at a door that was never closed");
+  }
+  std::erase_if(unanswered_closings_, [&](const auto& closing) {
+    return is_known && call_.now - closing.second >= kTimeToApply;
+  });
+}
+
 void ChairRules::tick() {
+  settle_door();
   for (NodeId node = 0; node < call_.nodes(); ++node) {
     NodeState& state = nodes_[node];
     if (std::exchange(state.has_had_event, false)) on_received(node, "an event");

@@ -16,9 +16,7 @@ class ChairRules {
 
   void add_node() { nodes_.emplace_back(); }
   void on_started(NodeId node);
-  void on_request(const Request& request) {
-    was_asked_open_ |= request.kind == RequestKind::kDoor && request.target == "open";
-  }
+  void on_request(NodeId node, const Request& request);
   void on_event(NodeId node, const Event& event);
   // The peer has been given or sent something of the call.
   void on_received(NodeId node, std::string_view what) {
@@ -34,12 +32,12 @@ class ChairRules {
 
  private:
   struct NodeState {
-    bool has_joined = false;
     bool is_admitted = false;
     // The rest are of its present run.
     bool is_kept_out = false;    // ever since it began
     bool has_had_event = false;  // while it was, since the last tick
-    bool has_waited = false;
+    Time waits_since = kNever;
+    Duration waited_in_doubt{};  // at a door that may have been closed, in any run
     // A member who knew nothing of the closed door may have met it, in this run or before.
     bool may_know_addresses = false;
     bool has_connected = false;
@@ -50,6 +48,8 @@ class ChairRules {
 
   void on_applied(NodeId node, const Applied& event);
   void follow(NodeId applier, const Applied& event);
+  bool is_door_in_doubt() const { return !has_had_lobby_ && !unanswered_closings_.empty(); }
+  void settle_door();
   void report_leak(NodeId node, std::string_view what);
 
   CallState& call_;
@@ -57,8 +57,10 @@ class ChairRules {
   uint64_t followed_ = 0;              // every event up to this index
   std::map<uint64_t, Applied> early_;  // those past a gap
   bool was_asked_open_ = false;
-  bool is_closed_ = false;                                            // by a moderator
-  bool has_had_lobby_ = false;                                        // or by a kick
+  bool has_had_lobby_ = false;  // by a moderator's order or by a kick
+  // The servers may have stored one of these, and then obey it though no member has applied it.
+  std::map<std::pair<NodeId, RequestId>, Time> unanswered_closings_;
+  Time hostless_at_;
   std::map<uint64_t, std::vector<std::string>> hands_from_{{0, {}}};  // by index
 };
 

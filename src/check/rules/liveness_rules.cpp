@@ -64,7 +64,7 @@ bool LivenessRules::is_owed(NodeId node, uint32_t floor, Paths paths) const {
   const NodeId holder = call_.holders[floor];
   return holder != node && holder != kNoNode && call_.now - spoke_at_[floor] <= kRecently &&
          call_.has_path(node, holder, paths) && !log_.has_silenced(node, holder) &&
-         !call_.is_cut_off(holder, paths) &&
+         !call_.is_cut_off(holder, paths) && !call_.must_keep_silent(holder, paths) &&
          (call_.has_host(node) || !log_.may_be_silenced(holder));
 }
 

@@ -132,9 +132,7 @@ void LogRules::on_applied(NodeId node, const Applied& applied, bool needs_no_req
   const Entry entry{applied.kind, applied.from, applied.target, applied.text};
   // A run that begins from a snapshot is bound by the orders that it stands for.
   if (!nodes_[node].last_index) {
-    for (const auto& [index, earlier] : log_) {
-      if (index < applied.index) obey(node, earlier);
-    }
+    obey_unseen(node, 0, applied.index - 1);
     // Perhaps nobody has been shown the ends of the last meeting's mutes.
     for (const auto& [target, index] : muted_at_) {
       if (index < orders_ended_ && orders_ended_ <= applied.index)
@@ -146,10 +144,8 @@ void LogRules::on_applied(NodeId node, const Applied& applied, bool needs_no_req
   if (is_first) {
     record_first(node, applied.index, entry, needs_no_request);
     // Nobody is left to see a meeting's last events, which a newcomer's snapshot stands for.
-    for (NodeId ahead = 0; ahead < call_.nodes(); ++ahead) {
-      for (auto at = first; at != log_.end() && at->first <= nodes_[ahead].last_index; ++at)
-        obey(ahead, at->second);
-    }
+    for (NodeId ahead = 0; ahead < call_.nodes(); ++ahead)
+      obey_unseen(ahead, applied.index, nodes_[ahead].last_index.value_or(0));
   } else if (first->second != entry) {
     call_.violated(Violation::kOrder, node, "applied {} at index {}, where another applied {}",
                    describe(entry), applied.index, describe(first->second));
@@ -187,9 +183,7 @@ void LogRules::on_forgotten(NodeId node, const Forgotten& forgotten) {
     call_.violated(Violation::kGap, node, "was not given index {}, which it is owed",
                    forgotten.last);
   }
-  for (const auto& [index, entry] : log_) {
-    if (index <= forgotten.last) obey(node, entry);
-  }
+  obey_unseen(node, 0, forgotten.last);
   check_sequence(node, forgotten.first);
   state.last_index = forgotten.last;
   state.highest_index = std::max(forgotten.last, state.highest_index.value_or(0));
@@ -266,8 +260,11 @@ void LogRules::record_first(NodeId node, uint64_t index, const Entry& entry,
 bool LogRules::is_withdrawn_by_restart(NodeId author, const Entry& entry) {
   if (entry.kind != EventKind::kRecording) return false;
   NodeState& state = nodes_[author];
-  const bool ends = std::exchange(state.records, entry.text == "on") && !state.records;
-  if (!ends || state.notices_outlived == 0) return false;
+  const bool was_seen = std::exchange(state.records, entry.text == "on");
+  if (state.records || state.notices_outlived == 0) return false;
+  // The servers may have stored it as everyone died, so that nobody has applied it yet.
+  const Balance& notices = balances_[{entry.kind, entry.from, {}, "on"}];
+  if (!was_seen && notices.applied >= notices.requested) return false;
   --state.notices_outlived;
   return true;
 }
@@ -281,9 +278,23 @@ void LogRules::obey(NodeId node, const Entry& entry) {
   if (entry.kind == EventKind::kKick) silenced |= kKicked;
 }
 
+void LogRules::obey_unseen(NodeId node, uint64_t first, uint64_t last) {
+  for (auto at = log_.lower_bound(first); at != log_.end() && at->first <= last; ++at) {
+    const Entry& entry = at->second;
+    const auto lifts_it = [&](const auto& unban) {
+      return unban.first >= at->first && unban.first <= last &&
+             call_.name_of(unban.second) == entry.target;
+    };
+    if (entry.kind != EventKind::kKick || std::ranges::none_of(unbans_, lifts_it))
+      obey(node, entry);
+  }
+}
+
 void LogRules::on_unbanned(NodeId node, const std::string& name) {
-  if (const NodeId target = call_.node_named(name); target != kNoNode)
-    grown(nodes_[node].silenced, target) &= ~kKicked;
+  const NodeId target = call_.node_named(name);
+  if (target == kNoNode) return;
+  grown(nodes_[node].silenced, target) &= ~kKicked;
+  if (const auto after = nodes_[node].last_index) unbans_.emplace(*after, target);
 }
 
 bool LogRules::may_be_silenced(NodeId speaker) const {

@@ -100,6 +100,8 @@ class LogRules {
   void record_first(NodeId node, uint64_t index, const Entry& entry, bool needs_no_request);
   bool is_withdrawn_by_restart(NodeId author, const Entry& entry);
   void obey(NodeId node, const Entry& entry);
+  // For a run that was not shown these indexes, which include both ends.
+  void obey_unseen(NodeId node, uint64_t first, uint64_t last);
   void report_lost(NodeId node, uint64_t index, std::string_view instead);
   static std::string describe(const Entry& entry);
 
@@ -109,6 +111,8 @@ class LogRules {
   std::map<uint64_t, Acknowledged> acked_;
   std::map<Entry, Balance> balances_;
   std::map<NodeId, uint64_t> muted_at_;  // the last index
+  // An unban has no index, so it is kept under that of the event before it.
+  std::set<std::pair<uint64_t, NodeId>> unbans_;
   uint64_t orders_ended_ = 0;
   uint64_t deleted_through_ = 0;
   uint64_t lost_through_ = 0;  // by the keeper

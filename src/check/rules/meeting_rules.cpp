@@ -78,7 +78,11 @@ void MeetingRules::on_applied(NodeId node, const Applied& event) {
   // A server has lost a part of the log, whose indexes may be used again. And events with no time
   // are from before meetings were marked.
   if (call_.forgot_at != kLongAgo || event.time_ms == 0) return;
-  if (event.index > followed_) early_.try_emplace(event.index, event);
+  if (event.index > followed_ && early_.try_emplace(event.index, event).second &&
+      event.begins_meeting) {
+    later_vacancies_[event.index] = {};
+    hosted_at_ = call_.now;
+  }
   while (const auto next = early_.extract(followed_ + 1)) follow(node, next.mapped());
   check_newcomer(node);
 }
@@ -163,8 +167,8 @@ void MeetingRules::follow_next_meeting(NodeId applier, const Applied& join) {
   }
   first_indexes_.push_back(join.index);
   was_ended_ = false;
-  longest_vacancy_ = {};
-  hosted_at_ = call_.now;
+  longest_vacancy_ = later_vacancies_[join.index];
+  later_vacancies_.erase(later_vacancies_.begin(), later_vacancies_.upper_bound(join.index));
 }
 
 bool MeetingRules::has_people() const {
@@ -279,12 +283,13 @@ void MeetingRules::tick() {
       state.meeting = state.last_meeting;
   }
   note_company();
-  longest_vacancy_ = std::max(longest_vacancy_, call_.now - hosted_at_);
+  Duration vacancy = call_.now - hosted_at_;
   if (has_people()) people_at_ = call_.now;
-  if (call_.now - people_at_ >= kVacancyThatEndsOrders) longest_vacancy_ = kVacancyThatEndsOrders;
+  if (call_.now - people_at_ >= kVacancyThatEndsOrders) vacancy = kVacancyThatEndsOrders;
   // A quorum that cannot tell when there last was a host takes it for long ago.
-  if (call_.host_forgotten_at > hosted_at_)
-    longest_vacancy_ = std::max(longest_vacancy_, kVacancyThatEnds);
+  if (call_.host_forgotten_at > hosted_at_) vacancy = std::max(vacancy, kVacancyThatEnds);
+  longest_vacancy_ = std::max(longest_vacancy_, vacancy);
+  for (auto& [first, longest] : later_vacancies_) longest = std::max(longest, vacancy);
 }
 
 // Anyone who has been in the call, and is awake, may be the host that admits a newcomer.

@@ -93,6 +93,8 @@ class MeetingRules {
   Time hosted_at_;
   Time people_at_ = call_.now;  // when the log last had anyone but services in the call
   Duration longest_vacancy_{};  // of this meeting
+  // The same for each meeting that has begun past a gap, by its first index.
+  std::map<uint64_t, Duration> later_vacancies_;
 };
 
 }  // namespace lanternhall::check
