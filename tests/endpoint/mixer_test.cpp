@@ -22,6 +22,9 @@ class MixerAtACard {
     }
   }
 
+  // The card's thread is held up, and the packets of that time then come together.
+  void stall(Duration length) { played_ += samples_in(length, hz_); }
+
   bool is_loud = true;
   Duration loud_until{};
   JitterBuffer::Totals totals;
@@ -67,6 +70,19 @@ TEST(Mixer, SoonFeedsACardWithLargeBuffersWithoutGaps) {
     EXPECT_LT(length_of(card.totals.concealed), 100ms) << buffer;
     EXPECT_NEAR(to_seconds(length_of(card.totals.decoded)), 25, 0.5) << buffer;
   }
+}
+
+TEST(Mixer, PlaysWithoutGapsAfterAStallAndGivesTheDelayBack) {
+  MixerAtACard card(44'100, 128);
+  card.run(5s);
+  card.stall(100ms);
+  card.totals = {};
+  card.run(20s);
+  EXPECT_EQ(card.totals.concealed, 0);
+  card.is_loud = false;
+  card.run(1s);
+  EXPECT_GT(card.loud_until, 25100ms);
+  EXPECT_LT(card.loud_until, 25100ms + 55ms);
 }
 
 // Of that, 20 ms fill a packet and Opus takes 6.5.

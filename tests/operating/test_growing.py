@@ -4,6 +4,7 @@ while meetings of tabs go on and begin.
 Machines are namespaces, so that it can be timed. Only systemctl and ssh are stand-ins."""
 
 import json
+import math
 import os
 import re
 import signal
@@ -12,6 +13,7 @@ import sys
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -183,7 +185,21 @@ def test_a_group_is_added_and_a_server_moves_while_meetings_go_on(site: Site) ->
     assert verdict["unanswered"] == 0
     longest = {name: max(ms for second in seconds for ms in second["times_ms"].get(name, []))
                for name in ("write", "join")}
-    lag = max(second["lag_ms"] for second in seconds)
-    print(verdict, "the longest waits in ms:", longest, "the load's lag:", lag)
-    # A machine that holds the load up holds the servers up too, and says nothing about the steps.
-    assert max(longest.values()) <= 2000 or lag > 200
+    print(verdict, "the longest waits in ms:", longest)
+    assert waits_too_long(seconds) == []
+
+
+def waits_too_long(seconds: list[dict[str, Any]]) -> list[float]:
+    """A machine that holds the load up holds the servers up too, so such a wait says nothing."""
+    return [ms for end, second in enumerate(seconds) for name in ("write", "join")
+            for ms in second["times_ms"].get(name, []) if ms > 2000
+            if all(during["lag_ms"] <= 200
+                   for during in seconds[max(0, end - math.ceil(ms / 1000)):end + 2])]
+
+
+def test_a_stall_of_the_machine_excuses_only_the_waits_that_it_overlaps() -> None:
+    seconds: list[dict[str, Any]] = [{"lag_ms": 0, "times_ms": {}} for _ in range(20)]
+    seconds[3]["lag_ms"] = 300
+    seconds[5]["times_ms"] = {"write": [2100]}
+    seconds[15]["times_ms"] = {"write": [1900], "join": [2200]}
+    assert waits_too_long(seconds) == [2200]

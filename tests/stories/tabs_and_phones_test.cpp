@@ -152,21 +152,26 @@ TEST(ACrowdAtACallOfPhones, TakesTurnsAtTheDoorAndIsSoonHeardInTime) {
   for (const std::string& name : crowd) EXPECT_LT(call.gap(name), 300ms) << name;
 }
 
-TEST(ACrowdOfTabs, CallsFewMembersOnItsWayIn) {
+// Sixty come 40 ms apart. From the one at `first` on, each has its connections counted when `lag`
+// more have come.
+size_t connections_on_the_way_in(Client client, size_t first, size_t lag) {
   Story call({.video_kbps = 0, .has_pages = true});
-  const Person tab{.link = kPhone, .nat = NatKind::kCone, .client = Client::kTab};
-  const Person phone{.link = kPhone, .nat = NatKind::kCone, .client = Client::kPhone};
-  call.join_all({"ada", "bo", "cy"}, tab);
+  call.join_all({"ada", "bo", "cy"},
+                {.link = kPhone, .nat = NatKind::kCone, .client = Client::kTab});
   const Names crowd = numbered(60);
   size_t connections = 0;
   for (size_t place = 0; place < crowd.size(); ++place) {
-    call.arrive(crowd[place], phone);
+    call.arrive(crowd[place], {.link = kPhone, .nat = NatKind::kCone, .client = client});
     call.run_for(40ms);
-    // A second and a half after it came.
-    if (place >= 50) connections += call.connections(crowd[place - 37]);
+    if (place >= first + lag) connections += call.connections(crowd[place - lag]);
   }
-  EXPECT_LT(connections / 10, 18U);
   EXPECT_TRUE(call.settle(4s));
+  return connections / (crowd.size() - first - lag);
+}
+
+TEST(ACrowdOfTabs, CallsFewMembersOnItsWayIn) {
+  EXPECT_LT(connections_on_the_way_in(Client::kTab, 10, 25), 18U);
+  EXPECT_LT(connections_on_the_way_in(Client::kPhone, 13, 37), 18U);
 }
 
 }  // namespace
