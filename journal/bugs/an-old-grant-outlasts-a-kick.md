@@ -6,7 +6,7 @@
 
 **Cause.** Only a demotion outdated earlier grants.
 
-**Fix.** A kick of a moderator does too. Under the latest rules he comes back as a guest. Under earlier ones the ledger would give him the role, so the host refuses that grant.
+**Fix.** A kick does too. Under the latest rules he comes back as a guest. Under earlier ones the ledger would give him the role, so the host refuses that grant.
 
 **Tests.** `People.AGrantFromBeforeAKickDoesNotRestoreTheRole`.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The first to return counted as someone who had begun a later meeting. The keeper forgot a barred device for good. Every kick outdated earlier grants, and a grant without `iat` is always earlier.
 
-**Fix.** A meeting to which one of its own people has come back is still theirs. At an unban the host recalls the barred devices. Only the kick of a moderator outdates grants.
+**Fix.** A meeting to which one of its own people has come back is still theirs. At an unban the host recalls the barred devices. The kick of a guest outdates only grants that have an `iat`. A first try let it outdate none, and `RandomPeople` showed that an unbanned guest could then moderate by a grant from before the kick.
 
-**Tests.** In `People`: `AllWhoShareAnOutageOutlastTheirGrants`, `AfterAnUnbanTheirOtherDevice…` and `AKickOfAGuestOutdatesNoGrant`.
+**Tests.** In `People`: `AllWhoShareAnOutageOutlastTheirGrants`, `AfterAnUnbanTheirOtherDevice…` and `AKickOfAGuestOutdatesNoGrant…`.
 
 **What is left.** If a newcomer is the first to reach the call after such an outage, it begins a later meeting, and members with expired grants must sign in again. A recall reaches only as far back as the host that gives it may read itself.

@@ -212,7 +212,7 @@ TEST_P(People, AfterAnUnbanTheirOtherDevicePassesTheLobbyAndGetsWhatItMissed) {
   EXPECT_THAT(call.chats("laptop"), ElementsAre("since then"));
 }
 
-TEST_P(People, AKickOfAGuestOutdatesNoGrant) {
+TEST_P(People, AKickOfAGuestOutdatesNoGrantThatLacksADate) {
   ASSERT_EQ(ask("ada", kKick, "cy"), "");
   ASSERT_TRUE(call.run_until([&] { return !call.is_up("cy"); }));
   ASSERT_EQ(ask("ada", kUnban, "cy"), "");

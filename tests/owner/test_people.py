@@ -154,7 +154,7 @@ def test_the_owners_mute_all_reaches_a_stand_in(call: Call, backend: Backend) ->
 
     assert backend.order("mute_all") == (0, "")
 
-    wait_until(lambda: not bo.run.latest["devices"]["microphone"], "the microphone to go off")
+    bo.wait_for("microphone_off", by="(owner)")
 
 
 def test_a_name_may_end_in_a_space(call: Call, backend: Backend) -> None:

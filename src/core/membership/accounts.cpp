@@ -100,11 +100,14 @@ bool Ledger::may_go_on(const RunId& run, Duration absence) const {
   return !have_others_come;
 }
 
-// Whether the ledger would make that device a moderator by a grant from before its account lost the
-// role. Under the rules of release 0.6.0 it overlooks a kick, and the demotion of a retired device.
+// Whether the ledger would make that device a moderator by a grant from before its account was
+// kicked or demoted. It overlooks the kick of a guest. Under the rules of release 0.6.0 it
+// overlooks any kick, and the demotion of a retired device.
 bool Ledger::is_outdated(const Grant& grant, const Device* known) const {
   if (!grant.moderates || (known && known->member.appointed())) return false;
   const Person whose = person(grant.account);
+  // A grant without a date would be refused for ever, which the kick of a guest does not justify.
+  if (grant.issued == Duration{} && !whose.has_lost_role()) return false;
   const uint64_t heeded_ms =
       std::max(known ? known->demoted_ms : 0, whose.latest() ? whose.latest()->demoted_ms : 0);
   return was_issued_by(grant, whose.role_ended_ms()) && !was_issued_by(grant, heeded_ms);
@@ -161,6 +164,7 @@ MemberId Ledger::retire(Device& last, Device& joined) {
   if (outdated_mutes_.contains(last.member.id)) outdated_mutes_.insert(joined.member.id);
   joined.demoted_ms = std::max(joined.demoted_ms, last.demoted_ms);
   joined.kicked_ms = std::max(joined.kicked_ms, last.kicked_ms);
+  joined.was_kicked_as_moderator |= last.was_kicked_as_moderator;
   std::vector<const Device*> spare{&last};
   if (rules_ >= Rules::kFourth) {
     last.member.muted = false;
@@ -192,8 +196,9 @@ void Ledger::ban(Device& subject, const Entry& order) {
   remove(subject, Presence::kKicked);
   if (subject.member.account.empty()) return;
   bar_other_devices(subject);
-  if (!subject.member.chairs()) return;
   subject.kicked_ms = std::max<uint64_t>(order.time_ms, 1);
+  if (!subject.member.chairs()) return;
+  subject.was_kicked_as_moderator = true;
   if (rules_ >= Rules::kFourth)
     subject.demoted_ms = std::max(subject.demoted_ms, subject.kicked_ms);
 }
@@ -230,8 +235,8 @@ Bytes Ledger::encode_absences() const {
     if (has_gone || each.kicked_ms != 0 || each.is_barred || each.was_barred || each.has_resumed ||
         each.known_rules > rules_) {
       Encoder{out}(place, each.gone_at, is_only_silent(each) ? each.gone_ms : 0, each.kicked_ms,
-                   each.is_barred, each.was_barred, each.has_resumed, each.said_goodbye,
-                   each.known_rules);
+                   each.was_kicked_as_moderator, each.is_barred, each.was_barred, each.has_resumed,
+                   each.said_goodbye, each.known_rules);
     }
     ++place;
   }
@@ -249,8 +254,9 @@ bool Ledger::restore_absences(ByteView bytes) {
     const uint64_t place = in.varint();
     if (place >= all.size()) return false;
     Device& each = *all[place];
-    Decoder{in}(each.gone_at, each.gone_ms, each.kicked_ms, each.is_barred, each.was_barred,
-                each.has_resumed, each.said_goodbye, each.known_rules);
+    Decoder{in}(each.gone_at, each.gone_ms, each.kicked_ms, each.was_kicked_as_moderator,
+                each.is_barred, each.was_barred, each.has_resumed, each.said_goodbye,
+                each.known_rules);
   }
   return in.ok();
 }

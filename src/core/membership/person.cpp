@@ -22,6 +22,12 @@ std::vector<const Device*> Person::promoted_besides(const Device* device) const 
   return promoted;
 }
 
+bool Person::has_lost_role() const {
+  return std::ranges::any_of(devices, [](const Device* device) {
+    return device->demoted_ms != 0 || device->was_kicked_as_moderator;
+  });
+}
+
 uint64_t Person::role_ended_ms() const {
   uint64_t last = 0;
   for (const Device* device : devices)

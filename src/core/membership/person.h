@@ -27,7 +27,8 @@ struct Device {
 
   // The snapshots of release 0.6.0 lack the rest, so no verdict rests on them.
   uint64_t gone_ms = 0;    // when it was last dropped, by the clock of that host
-  uint64_t kicked_ms = 0;  // when its account was last kicked as a moderator, by the servers' date
+  uint64_t kicked_ms = 0;  // when its account was last kicked, by the servers' date
+  bool was_kicked_as_moderator = false;
   // Its account was banned on another device. It may read nothing while the ban stands.
   bool is_barred = false;
   bool was_barred = false;  // that ban has been lifted since it last joined
@@ -71,6 +72,8 @@ struct Person {
   // The devices besides that one which the keeper takes for moderators.
   std::vector<const Device*> promoted_besides(const Device* device) const;
   bool is_promoted() const { return !promoted_besides(nullptr).empty(); }
+  // The person has been demoted, or kicked as a moderator.
+  bool has_lost_role() const;
   // When the person was last demoted or kicked, or 0.
   uint64_t role_ended_ms() const;
 };
