@@ -122,7 +122,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
     media.on_devices_changed(before);
     if (!is_in_audience) return;
     const control::Ledger& ledger = *log.view().ledger;
-    const control::Device* chair = ledger.device(ledger.speech_limited_by());
+    const control::Device* chair = ledger.device(log.view().speech_limited_by());
     context.driver.notify(
         MicrophoneMuted{.by = chair ? chair->member.name : "a moderator", .is_whole_mute = true});
   }

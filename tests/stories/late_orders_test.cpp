@@ -210,6 +210,7 @@ TEST_F(LateOrders, ALimitOnSpeechAndAFloorAreObeyedWhileTheyWait) {
   call.order("ada", kWhoMayShare, "moderators");
   EXPECT_THAT(audience(), ElementsAre("bo", "cy"));
   EXPECT_TRUE(call.peer("bo").gate().is_screen_barred());
+  EXPECT_EQ(call.diary("bo").all<MicrophoneMuted>().at(0).by, "ada");
   call.order("ada", kGiveFloor, "bo");
   EXPECT_THAT(audience(), ElementsAre("cy"));
   call.order("ada", kWhoMaySpeak, "everyone");

@@ -41,6 +41,7 @@ void ViewPublisher::write_view(CallView& view) const {
   view.shows_roster = role_.shows_roster();
   view.silenced_ahead = outbox_.waiting_orders().silenced();
   view.speech_ahead = outbox_.waiting_orders().speech();
+  view.speech_limited_ahead_by = outbox_.waiting_orders().speech_limited_by();
   view.sharing_ahead = outbox_.waiting_orders().sharing();
   event_push_.add_muted_to(view.silenced_ahead);
 }

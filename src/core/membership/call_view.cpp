@@ -42,6 +42,10 @@ bool CallView::is_in_audience(MemberId member) const {
   return shows_roster && !speech_ahead.allows(member, ledger->may_speak(member));
 }
 
+MemberId CallView::speech_limited_by() const {
+  return speech_limited_ahead_by != kNobody ? speech_limited_ahead_by : ledger->speech_limited_by();
+}
+
 bool CallView::awaits_join(const control::RunId& run) const {
   const control::Device* device = ledger->device(run.member);
   return device && device->boot != run.boot;

@@ -70,6 +70,7 @@ struct CallView {
   std::vector<MemberId> silenced_ahead;
   ForeseenLimit speech_ahead;
   ForeseenLimit sharing_ahead;
+  MemberId speech_limited_ahead_by = kNobody;
 
   bool is_present() const { return run_number != 0; }
   Intent intent(Time now) const { return now < dismissed_until ? Intent::kGoing : own_intent; }
@@ -86,6 +87,7 @@ struct CallView {
   bool may_share(MemberId member) const;
   // Speaking is limited to moderators and to guests who have the floor, and the member is neither.
   bool is_in_audience(MemberId member) const;
+  MemberId speech_limited_by() const;
   // The log knows that run's member, but only by another run.
   bool awaits_join(const control::RunId& run) const;
   // Muted or kicked.

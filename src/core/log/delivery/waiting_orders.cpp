@@ -44,6 +44,7 @@ void WaitingOrders::try_orders() {
   kicked_.clear();
   if (unsaved_.all().empty()) {
     speech_ = sharing_ = {};
+    speech_limited_by_ = kNobody;
     has_told_of_limit_ = false;
   }
   if (unsaved_.all().empty() && !replica_.any_uncommitted(silences)) return;
@@ -76,6 +77,7 @@ void WaitingOrders::try_orders() {
   if (!unsaved_.all().empty()) {
     foresee(speech_, &Ledger::may_speak, later);
     foresee(sharing_, &Ledger::may_share, later);
+    speech_limited_by_ = later.speech_limited_by();
     has_told_of_limit_ |= !speech().allows(replica_.id(), true);
   }
   // A newcomer may inherit a mute with its name, and a later order may have lifted either kind.

@@ -24,6 +24,7 @@ class WaitingOrders {
   const std::vector<MemberId>& silenced() const { return silenced_; }
   const ForeseenLimit& speech() const { return speech_.foreseen; }
   const ForeseenLimit& sharing() const { return sharing_.foreseen; }
+  MemberId speech_limited_by() const { return speech_limited_by_; }
   // One of the orders that are still waiting has taken this peer's right to speak, and so has
   // switched its devices off.
   bool has_told_of_limit() const { return has_told_of_limit_; }
@@ -62,6 +63,7 @@ class WaitingOrders {
   std::vector<MemberId> silenced_;
   Limit speech_;
   Limit sharing_;
+  MemberId speech_limited_by_ = kNobody;
   bool has_told_of_limit_ = false;
   std::vector<MemberId> kicked_;
   std::vector<MemberId> shunned_;
