@@ -6,6 +6,6 @@
 
 **Cause.** Minutes are signed from what is stored, and a member goes on while its storage fails.
 
-**Fix.** Signing is refused, with the cause, while the storage lacks events that the page has shown and that may belong to the chosen meeting. It works again once there is room.
+**Fix.** Signing is refused, with the cause, while the storage lacks events that the page has shown and that may belong to the chosen meeting. It works again once there is room. Joins and leaves do not count, because a member applies its own leave before it is stored, and the screen after leaving offers the minutes. The first fix missed that, which `test_assembly.py` showed under load.
 
 **Test.** `MinutesOfTabs.AreNotSignedWhileTheStorageLacksTheirEnd`.

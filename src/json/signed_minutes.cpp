@@ -274,7 +274,7 @@ Result<std::vector<SignedMinutes>> sign_minutes(const StoredState& stored,
   const std::vector<LoggedMeeting> meetings = meetings_in(log.lines);
   // What a full disk has not taken may be the rest of the last meeting, or a later one.
   const uint64_t stored_through = meetings.empty() ? 0 : meetings.back().last_index();
-  if (stored_through < known_through && !which.earlier &&
+  if (stored_through < which.shown && !which.earlier &&
       (which.holding == 0 || meetings.empty() || which.holding > stored_through ||
        meetings.back().holds(which.holding)))
     return Failure{"the latest events could not be stored here, so make room and try again"};

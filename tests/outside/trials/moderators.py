@@ -73,6 +73,8 @@ def leaving_escapes_nothing(stage: Stage) -> None:
     loud = stage.join("loud", state_dir=stage.folder / "namesake").connected()
     assert_unheard(loud, [ada, bo])
     ada.do("unmute", target="loud")
+    assert_unheard(loud, [ada, bo])
+    loud.do("devices", microphone=True, camera=True)
     assert_heard(loud, [ada, bo])
     ada.do("kick", target="troll")
     troll = stage.join("troll")
