@@ -10,4 +10,6 @@
 
 **Cost.** Up to five bytes in a service's writes. After its own restart, a server counts such a call as having had no host since the last person was heard, until the service is back. A server or a service of release 0.6.0 reports no such silence.
 
+**What is left.** A new host still counts the 30 s that end a meeting from the last host of any kind. So while orders come more often than that, a dead member's other device is refused. `KnownLockout.*` shows it.
+
 **Tests.** `test_a_service_that_hosts_hides_no_silence_of_the_people` and `Webhook.AHostThatHearsNobodyIsSilentButStillTheHost`.
