@@ -1,5 +1,4 @@
 #include <cstdio>
-#include <filesystem>
 
 #include "cli/checks.h"
 #include "cli/commands.h"
@@ -52,13 +51,9 @@ void add_create_command(CLI::App& app) {
   command.add_option("--token", wishes->token, "For servers that start calls only with one")
       ->envname("LANTERNHALL_TOKEN");
   command.callback([wishes] {
-    const bool had_key = std::filesystem::exists(wishes->owner);
+    const std::string notice = notice_of_new_owner(wishes->owner);
     const OwnedCall call = create_as_owner(*wishes);
-    if (!had_key) {
-      const std::string note = "there was no key file " + wishes->owner +
-                               ", so the call belongs to a new key, which is now stored there";
-      std::fputs(log_line(note).c_str(), stderr);
-    }
+    if (!notice.empty()) std::fputs(log_line(notice).c_str(), stderr);
     print(call);
   });
 }

@@ -96,6 +96,8 @@ def test_a_mistyped_key_is_noticed(call: Call) -> None:
     assert not key.exists()
     made = call.network.spawn([str(PROGRAM), *command], stderr=subprocess.PIPE)
     assert b"the call belongs to a new key" in made.communicate(timeout=60)[1]
+    founder = call.add(owner=call.folder / "another.pem")
+    assert "the call belongs to a new key" in founder.wait_for("warning")["why"]
 
 
 def test_the_owner_turns_the_first_to_come_away(call: Call, backend: Backend) -> None:

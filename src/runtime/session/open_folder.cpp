@@ -187,6 +187,13 @@ std::string name_in(const CallOptions& options) {
   return label("name", or_throw(read_grant(trimmed(options.grant))).name);
 }
 
+std::optional<PublicKey> owner_in(const CallOptions& options, std::vector<Reason>& warnings) {
+  if (options.owner.empty()) return std::nullopt;
+  if (std::string notice = notice_of_new_owner(options.owner); !notice.empty())
+    warnings.emplace_back(std::move(notice));
+  return real_suite().signing_key(load_identity(options.owner)).key;
+}
+
 void configure(PeerConfig& config, const CallOptions& options, const Invite& invite,
                const Located& servers, const Address& bound) {
   config.rendezvous = places_for(invite.rendezvous, servers);
@@ -244,9 +251,7 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   if (linked) take_linked_identity(*linked, key, used ? &profile : nullptr);
   const Secret identity = identity_for(folder, key, used ? &profile : nullptr);
   warn_of_key(key, warnings);
-  std::optional<PublicKey> owner;
-  if (!options.owner.empty() && !earlier)
-    owner = real_suite().signing_key(load_identity(options.owner)).key;
+  const std::optional<PublicKey> owner = earlier ? std::nullopt : owner_in(options, warnings);
   profile.switches = switches;
   Membership membership = or_throw(membership_of({.invite = invite,
                                                   .creates_call = !joins && !earlier,

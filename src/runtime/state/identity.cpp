@@ -84,4 +84,11 @@ Secret load_secret(const std::filesystem::path& file, std::string_view label,
   }
 }
 
+std::string notice_of_new_owner(const std::filesystem::path& file) {
+  if (std::filesystem::exists(file)) return {};
+  return printable(fmt::format(
+      "there was no key file {}, so the call belongs to a new key, which is now stored there",
+      file.native()));
+}
+
 }  // namespace lanternhall

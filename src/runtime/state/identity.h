@@ -20,4 +20,8 @@ inline Secret load_identity(const std::filesystem::path& file,
   return load_secret(file, "lanternhall-identity-1 ", "identity", given);
 }
 
+// A mistyped path would give a call to a key that its backend lacks, so making one must be told.
+// Call this before the file is loaded. Empty if the file is there.
+std::string notice_of_new_owner(const std::filesystem::path& file);
+
 }  // namespace lanternhall
