@@ -49,5 +49,7 @@ A second reader, who wrote none of these changes, found each in the history and 
 | --- | --- | --- |
 | A meeting may end early if all who were present have asked to leave | 9d215dd8 | Confirmed. Everyone's goodbye ends a meeting, and the checker knows of the goodbyes from the plan. One who stays keeps the rule in force. |
 | Six hours with nobody but services count as six without a host | ce46cd64 | Confirmed. That is the rule which the commit gave the product. The time is counted from the log's last person, and the plan says who is a service. |
+| Time in which a service hosts and has no person with it counts as time with no host | 384cb4fa | Narrowed. It went by the people's own word that they were disconnected, and now goes by the true paths. |
+| No unasked reopening is owed while a member runs on an old or empty folder | 4809f833 | Confirmed. That folder cannot answer for the lost one, and the plan says which folders were lost. |
 | The meters leave out savers and sound-only members | | Confirmed. Only the figures for pictures do. Savers have `savers_talker_seen`, and the sound of both kinds is counted. |
 | Five excuses in a judge of random calls | | No verdict. That judge is not in the repository or its history. |

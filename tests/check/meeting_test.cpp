@@ -81,6 +81,38 @@ TEST_F(MeetingsSeenLate, MayNotEndAfterAShortOne) {
   EXPECT_EQ(violations()["order"], 1);
 }
 
+// The people all say that they have no host.
+class MeetingsThatAServiceHosts : public Meetings {
+ protected:
+  static constexpr NodeId kService = kNodes + 1;
+
+  void meeting_ends(bool is_out_of_reach) {
+    const Access access{
+        .up_kbps = 10'000, .side = is_out_of_reach ? 1U : 0U, .keeps_servers = true};
+    observer.add_member(kService, {.name = name(kService), .access = access, .is_service = true});
+    observer.started(now, kService, Disk::kIntact);
+    trace_term(0, TraceKind::kHostEnded, 1);
+    trace_term(kService, TraceKind::kHostBegan, 2);
+    observer.on_trace(now, kService,
+                      {.kind = TraceKind::kVotersChanged, .term = 2, .voters = kKeeperAlone});
+    for (NodeId node = 0; node < kNodes; ++node) say(node, PeerState::kDisconnected);
+    idle(30s);
+    begin_next_meeting(false);
+  }
+
+  static constexpr std::array kKeeperAlone{kKeeperId};
+};
+
+TEST_F(MeetingsThatAServiceHosts, MayEndIfItCanReachNobody) {
+  meeting_ends(true);
+  EXPECT_EQ(violations()["order"], 0);
+}
+
+TEST_F(MeetingsThatAServiceHosts, MayNotEndIfItCanReachAPerson) {
+  meeting_ends(false);
+  EXPECT_EQ(violations()["order"], 1);
+}
+
 TEST_F(Meetings, OneLostDiskOfThreeExcusesNoEarlyEnd) {
   observer.stopped(now, 0);
   observer.on_server_lost_disk(now + 1ms, 0, 3);

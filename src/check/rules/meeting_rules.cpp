@@ -264,7 +264,8 @@ void MeetingRules::check_device(NodeId node, NodeId speaker, Time captured) {
 bool MeetingRules::is_unattended() const {
   for (NodeId node = 0; node < call_.nodes(); ++node) {
     const Member& member = call_.members[node];
-    if (nodes_[node].is_present && !member.is_service && member.awake() && !member.disconnected)
+    if (nodes_[node].is_present && !member.is_service && call_.has_path(call_.host(), node) &&
+        member.joined)
       return false;
   }
   return call_.members[call_.host()].is_service && has_people();
