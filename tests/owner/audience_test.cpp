@@ -65,6 +65,15 @@ TEST_P(Floor, EndsWhenItsHolderIsDropped) {
   EXPECT_FALSE(is_heard("bo"));
 }
 
+// Members of release 0.6.0 would go on hearing him, so all others must too.
+TEST_P(Floor, OutlastsABreakOfTheSameRunOnlyUntilTheRulesAreRaised) {
+  ASSERT_EQ(ask("ada", kGiveFloor, "bo"), "");
+  call.pause("bo", 40s);
+  call.run_for(45s);
+  ASSERT_TRUE(call.settle(20s));
+  EXPECT_EQ(call.peer("ada").meeting().floor.empty(), GetParam());
+}
+
 TEST_P(Floor, IsNotGivenToOneWhoHasLeft) {
   leave("bo");
   ASSERT_TRUE(call.settle());

@@ -468,6 +468,7 @@ void Ledger::apply_council(const Entry& entry) {
 // may go by that.
 void Ledger::begin_fourth_rules() {
   for (auto& [id, device] : devices_) device.gone_at = device.incarnation;
+  std::erase_if(proceedings_.floor, [this](MemberId member) { return !roster_.find(member); });
 }
 
 Outcome Ledger::apply_join(const Entry& join) {
@@ -550,6 +551,7 @@ void Ledger::begin_run(Device& device, BootId boot) {
     replaced_.push_back({{run.member, device.boot}, device.last_request});
   }
   last_mutes_.erase(run.member);
+  if (!roster_.find(run.member)) proceedings_.floor.erase(run.member);
   proceedings_.set_recording(run.member, false);
   device.boot = boot;
   device.last_request = 0;
@@ -602,7 +604,10 @@ void Ledger::remove(Device& device, Presence why) {
   if (device.member.stand_in) end_stand_in();
   if (secret_ && roster_.find(device.member.id)) gone_since_replacement_.insert(device.member.id);
   proceedings_.set_hand(device.member.id, false);
-  proceedings_.floor.erase(device.member.id);
+  // Release 0.6.0 keeps the floor for one who is dropped, and all must agree on who is heard. So
+  // under its rules the floor ends only when another run takes that one's place.
+  if (why != Presence::kExpired || rules_ >= Rules::kFourth || has_said_goodbye(device.member.id))
+    proceedings_.floor.erase(device.member.id);
   if (why != Presence::kExpired) {
     proceedings_.set_recording(device.member.id, false);
     owe_goodbye_.erase(device.member.id);
@@ -826,7 +831,7 @@ MemberId Ledger::forget_longest_gone() {
 void Ledger::forget(MemberId member) {
   for (std::set<MemberId>* members :
        {&lost_their_names_, &present_at_replacement_, &gone_since_replacement_, &owe_goodbye_,
-        &bound_, &outdated_mutes_})
+        &bound_, &outdated_mutes_, &proceedings_.floor})
     members->erase(member);
   last_mutes_.erase(member);
   crowns_.erase(member);
@@ -997,8 +1002,6 @@ void Ledger::read_extensions(Reader& in) {
       extension<96>(title), extension<97>(vote), extension<98>(orders_await_people_),
       extension<100>(absences), extension<110>(recent));
   if (!recent_orders_.decode(recent)) in.fail();
-  // Release 0.6.0 kept the floor for those who had gone.
-  std::erase_if(proceedings_.floor, [this](MemberId member) { return !roster_.find(member); });
   for (auto& [id, device] : devices_) {
     device.member.relay_only = relays.contains(id);
     if (device.member.relay_only) publish(device);
