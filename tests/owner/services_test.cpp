@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "owner/owned_call.h"
 
 namespace lanternhall::story {
@@ -79,6 +81,24 @@ TEST_P(AServiceThatHosts, KeepsNoMuteStandingBeyondSixHours) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, AServiceThatHosts, testing::Values(30s, 4min, 20min));
+
+// The same, but nobody comes. Each run of the bot counts the six hours afresh.
+using KnownIssueOfServices = Services;
+
+TEST_F(KnownIssueOfServices, OneThatKeepsRestartingKeepsNoMuteStandingBeyondSixHours) {
+  ASSERT_EQ(ask("ada", kMute, "bo"), "");
+  for (const char* name : {"ada", "bo"}) call.kill(name);
+  const Time gone = call.now();
+  for (int hour = 0; hour < 6; ++hour) {
+    call.run_for(1min);
+    call.kill("bot");
+    call.run_for(gone + hour * 1h + 58min - call.now());
+    come_back("bot");
+  }
+  call.run_for(4min);
+  come_back("bo");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(member("bo", "bo").muted), "muted");
+}
 
 }  // namespace
 }  // namespace lanternhall::story

@@ -212,6 +212,23 @@ TEST_F(Precedence, AHandDoesNotWaitForAnEarlierRunsOrderThatIsBehindItsOwnKick) 
   expect_acked(asked);
 }
 
+// The host cannot wait for an author who does not answer, since every later order would wait too.
+using KnownIssueOfPrecedence = Precedence;
+
+TEST_F(KnownIssueOfPrecedence, AnOrderWaitsForTheHandOfAnAuthorWhoCannotHearTheHost) {
+  ask("ada", kPromote, "di");
+  call.run_for(1s);
+  call.lose(Channel::kLog).to("di");
+  call.run_for(4s);
+  const std::vector asked{call.order("di", kWhoMayRecord, "moderators"),
+                          call.order("di", kRaiseHand, ""), call.order("di", kDoor, "locked")};
+  call.run_for(3s);
+  call.heal();
+  expect_acked(asked);
+  call.run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(last_kinds(1)[0], EventKind::kDoor), "last_kinds");
+}
+
 TEST(AMuteBehindAClosing, IsObeyedAtOnceUnderACouncilOfMembers) {
   Story call(seated_members({.video_kbps = 0}));
   call.join_all({"ada", "bo", "cy", "di"});
