@@ -58,8 +58,6 @@ class RandomCall final : OwnedCall {
     if (name == account.present) return;
     const bool is_live = random_.chance(0.7);
     const bool is_entitled = is_live && !account.is_banned;
-    // The checker does not know of an unban that a newcomer's snapshot stands for.
-    if (is_entitled && kicked_.contains(name)) return;
     // The checker holds that a member is owed all that it has missed. That is not so for a device
     // which the keeper has forgotten, so the owner first deletes the chat.
     if (is_entitled && account.forgotten.contains(name)) {
@@ -97,8 +95,7 @@ class RandomCall final : OwnedCall {
   void go(Account& account) {
     const std::string name = std::exchange(account.present, {});
     if (name.empty()) return;
-    // The checker cannot time a meeting whose end nobody is shown.
-    if (!call.is_up("ada") || random_.chance(0.7)) return leave(name);
+    if (random_.chance(0.7)) return leave(name);
     call.kill(name);
     call.run_for(45s);
   }
@@ -128,7 +125,6 @@ class RandomCall final : OwnedCall {
       end_role(account);
       account.present.clear();
       account.is_banned = true;
-      kicked_.insert(account.last);
       account.forgotten = account.devices;
     }
   }
@@ -150,7 +146,6 @@ class RandomCall final : OwnedCall {
   Random random_;
   std::map<std::string, Account> accounts_;
   std::set<std::string> devices_;
-  std::set<std::string> kicked_;
   bool retires_devices_ = false;
   int lines_ = 0;
 };
