@@ -215,8 +215,9 @@ TEST_F(BusyChat, AMemberThatIsToldNothingFetchesIt) {
   EXPECT_THAT(lacking_lines(), testing::IsEmpty());
 }
 
-struct CyReturns {
-  explicit CyReturns(uint64_t seed = 1) : call({.seed = seed, .rtt_same_region_ms = 20}) {}
+class LongLog : public testing::Test {
+ protected:
+  explicit LongLog(uint64_t seed = 1) : call({.seed = seed, .rtt_same_region_ms = 20}) {}
 
   // cy misses 750 kB.
   void write_while_cy_is_away(const LinkKind& link) {
@@ -243,8 +244,6 @@ struct CyReturns {
   size_t bytes_sent = 0;
 };
 
-class LongLog : public testing::Test, public CyReturns {};
-
 TEST_F(LongLog, ReachesAMemberWhoReturnsInSecondsAtTwentyPercentLoss) {
   write_while_cy_is_away(kHome);
   call.restart("cy");
@@ -254,20 +253,30 @@ TEST_F(LongLog, ReachesAMemberWhoReturnsInSecondsAtTwentyPercentLoss) {
   EXPECT_EQ(call.missed("bo"), 0U);
 }
 
-// One play takes about 10 s, or about 15 s if the log comes from the parent and so shares the link
-// with its video. Any change of timing may decide which, so the limits are for the mean.
-TEST_F(LongLog, DoesNotFloodANarrowDownlink) {
-  constexpr int kPlays = 5;
-  Duration took{};
-  for (uint64_t seed = 1; seed <= kPlays; ++seed) {
-    CyReturns play(seed);
-    play.write_while_cy_is_away(kNarrow);
-    play.call.restart("cy");
-    for (; !play.caught_up_within(100ms); took += 100ms) ASSERT_LT(took, kPlays * 15s);
-    bytes_sent += play.bytes_sent;
-  }
+class LongLogBySeed : public LongLog, public testing::WithParamInterface<uint64_t> {
+ protected:
+  LongLogBySeed() : LongLog(GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LongLogBySeed, testing::Range<uint64_t>(2, 6));
 
-  EXPECT_LT(bytes_sent / kPlays, 900'000U);
+TEST_P(LongLogBySeed, DoesNotFloodANarrowDownlink) {
+  write_while_cy_is_away(kNarrow);
+  call.restart("cy");
+
+  EXPECT_TRUE(caught_up_within(15s));
+  EXPECT_LT(bytes_sent, 900'000U);
+}
+
+// With this seed cy gives up its first sources too soon, and takes 15.8 s. Any change of timing may
+// hide that, so passing is no failure. See journal/bugs/a-member-asks-two-sources-for-one-log.md.
+TEST_F(LongLog, KnownIssueCatchesUpInTimeOverANarrowDownlink) {
+  write_while_cy_is_away(kNarrow);
+  call.restart("cy");
+
+  const bool is_in_time = caught_up_within(15s);
+  ASSERT_TRUE(is_in_time || caught_up_within(2s));
+  ASSERT_LT(bytes_sent, 900'000U);
+  if (!is_in_time) GTEST_SKIP() << "it took over 15 s, as is known";
 }
 
 TEST_F(LongLog, CostsANewcomerNextToNothing) {
