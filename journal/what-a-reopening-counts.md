@@ -20,6 +20,15 @@ The cost is that a reopener who restarts must gather again, also from those who 
 
 The model `reopening.pml` has holders who hand over a part or answer from another folder, and a demotion at any entry. The simulator's checker reports any unforced reopening that lacks an event which a known member holds, and no longer excuses a gap unless a reopening was forced. `search --losses` draws stalls, leaves, empty folders and demoted moderators.
 
+## What a reopening still gets wrong
+
+| case | why it stays |
+| --- | --- |
+| A meeting of strangers is left out, once the server's machine has forgotten its host. | The reopener and the server get the same bytes whether or not it took place. Its members are told of the fork, and their events are set aside for them to save. |
+| Recent chat is not stored again if the server's date and the reopener's are both far ahead. | A real stop of that length looks the same, and that chat must then not be stored. Storing it, withheld, until the operator states the time would keep expired text on the disk after every late reopening, and needs a new command. We did not build that. |
+| In a call from before 0.6, a kicked moderator who is first at a new key keeps the call by kicking the other. | Nothing that is left ranks the two, so only a person could decide. That too needs a new command. |
+| With three servers, the entries of a crashed host's last 250 ms keep their indexes in a forced reopening. | [The exact cure](write-only-committed-entries.patch) is three lines, and its story passes. It adds a sync to every event and join. That shift of 5 ms made nine stories of the tree, the media and the chat fail, which we have not yet traced, so it is not in. |
+
 ## Which answer counts
 
 A folder can speak only for what was done from it. So an answer counts if it comes from the run that last joined, or from a log that reaches that join.

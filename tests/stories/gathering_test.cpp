@@ -538,6 +538,12 @@ TEST(ChatThatIsStoredAgain, CannotTellTwoDatesThatAreAheadFromALongStop) {
   EXPECT_FALSE(is_served_after_reopening(25h, 0h));
 }
 
+TEST(KnownIssue, RecentChatIsStoredAgainThoughTwoDatesAreAhead) {
+  const bool is_served =
+      is_served_after_reopening(20h, 0h, {.reopener = 2000h, .second_server = 2000h});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+}
+
 // Ada's date is a month behind. She hosts the meeting with which the reopener's log begins.
 bool is_served_after_a_newcomers_reopening(bool had_limit, Duration before) {
   bool is_served = false;

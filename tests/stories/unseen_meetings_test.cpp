@@ -270,35 +270,50 @@ TEST(AVisitorToACallUnderTheLastRules, IsAnsweredOnlyWhenItIsTooLateForThat) {
 }
 
 // Ada's line is in no log but her own when she crashes, and Bo's takes its place.
-class ACrashedHost : public testing::TestWithParam<std::pair<uint32_t, Duration>> {};
+struct Aftermath {
+  bool uses_his_index = false;
+  Names chats;
+};
 
-TEST_P(ACrashedHost, GivesNoIndexToAnEntryThatItNeverConfirmed) {
-  const Setting setting{
-      .video_kbps = 0, .council = CouncilPolicy::kServers, .servers = GetParam().first};
+Aftermath reopen_after_a_hosts_crash(uint32_t servers, Duration after_her_line) {
+  Aftermath aftermath;
+  const Setting setting{.video_kbps = 0, .council = CouncilPolicy::kServers, .servers = servers};
   play_unchecked(setting, [&](Story& call) {
     call.join_all({"ada", "bo"});
     say(call, "ada", "confirmed");
     call.partition({"ada"});
     call.chat("ada", "unconfirmed");
-    call.run_for(GetParam().second);
+    call.run_for(after_her_line);
     call.kill("ada");
     say(call, "bo", "carried");
     call.kill("bo");
-    for (size_t server = 0; server < setting.servers; ++server)
-      call.set_server_up(server, false, DiskFate::kEmpty);
-    call.set_rendezvous_up(true);
+    lose_every_disk(call, servers, false);
     call.heal();
     call.restart("ada");
     reopen_without(call, "ada", {"bo"});
     say(call, "ada", "back");
-    for (const Applied& event : call.diary("ada").all<Applied>())
-      EXPECT_NE(event.index, index_of(call, "bo", "carried")) << event.text;
-    EXPECT_THAT(call.chats("ada"), ElementsAre("confirmed", "back"));
+    const std::vector<Applied> events = call.diary("ada").all<Applied>();
+    aftermath = {std::ranges::count(events, index_of(call, "bo", "carried"), &Applied::index) > 0,
+                 call.chats("ada")};
   });
+  return aftermath;
+}
+
+class ACrashedHost : public testing::TestWithParam<std::pair<uint32_t, Duration>> {};
+
+TEST_P(ACrashedHost, GivesNoIndexToAnEntryThatItNeverConfirmed) {
+  const Aftermath aftermath = reopen_after_a_hosts_crash(GetParam().first, GetParam().second);
+  EXPECT_FALSE(aftermath.uses_his_index);
+  EXPECT_THAT(aftermath.chats, ElementsAre("confirmed", "back"));
 }
 
 INSTANTIATE_TEST_SUITE_P(WithOneServerOrThree, ACrashedHost,
                          testing::Values(std::pair(1U, 20ms), std::pair(3U, 500ms)));
+
+TEST(KnownIssue, AHostOfThreeServersGivesNoIndexToTheEntryOfItsLastMoment) {
+  const Aftermath aftermath = reopen_after_a_hosts_crash(3, 20ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(aftermath.uses_his_index), "uses_his_index");
+}
 
 TEST(AForcedReopening, KeepsALineThatItsHostAcknowledgedInTheInstantOfItsCrash) {
   Story call(with_a_lone_server());
@@ -334,6 +349,18 @@ TEST(AMeetingOfStrangers, IsAwaitedIfTheServersMachineRemembersItsHost) {
   call.restart("sam");
   EXPECT_EQ(call.await(asked, 20s), Answer::kAcked);
   EXPECT_THAT(call.chats("ada"), ElementsAre("carried"));
+}
+
+// No wait could be for them, since the reopener and the server get the same bytes whether or not
+// Sam exists: see TwinStories.
+TEST(KnownIssue, AMeetingOfStrangersIsKeptThoughTheServersMachineHasRebooted) {
+  bool is_kept = false;
+  play_unchecked(with_a_lone_server(), [&](Story& call) {
+    miss_a_meeting_of_strangers(call, true);
+    const Answer answer = call.await(call.submit("ada", {.kind = kReopen}), 1min);
+    is_kept = answer != Answer::kAcked || !call.chats("ada").empty();
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
 }
 
 // No disk or memory but Sam's shows that he exists, so his meeting is kept apart, and never
