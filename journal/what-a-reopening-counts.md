@@ -14,7 +14,7 @@ The rule is now stated once, in `recovery/reopening.h`: the new history has ever
 | In the log, but kept off the disk and uncommitted | Not built. The store cannot hold a gap without committing what comes before it, and the entries after the gap decide who is on the list. |
 | **In a draft in memory, with its own ledger** | Chosen. The backup, the members and the reopener's unconfirmed entries are all sources of it, so a moderator on an empty device needs no path of her own. |
 
-The cost is that a reopener who restarts must gather again, also from those who came and left. Their folders still have the events.
+At first the draft stayed in memory until the end, and [that lost a line](bugs/a-second-moderator-drops-what-was-handed-over.md). It is now written as soon as that is safe. A reopener who restarts before then must gather again, also from those who came and left, and is told their names.
 
 ## How it is checked
 

@@ -8,6 +8,6 @@
 
 **Fix.** The backup is one more source of [the draft](../what-a-reopening-counts.md), which is stored without the text that it has deleted. No other reader takes text from a server that awaits a reopening.
 
-**Cost.** The reopener sees what she has missed only when the reopening goes ahead. If it is forced without the only holder of a deletion, that deletion is lost like any other event.
+**Cost.** The reopener sees what she has missed only when no moderator is left to wait for. If it is forced without the only holder of a deletion, that deletion is lost like any other event.
 
 **Test.** `ALineThatWasDeletedAfterTheBackup.IsNotShownToTheReopener`, with four kinds of reopener.

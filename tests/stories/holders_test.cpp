@@ -241,6 +241,46 @@ TEST(AMemberWhoseLogHasForked, IsNotLoggedAsJoining) {
   });
 }
 
+// Bo hands his line to Ada's reopening, and goes. It still waits for Cy, and for Di, who moderates.
+class ALineThatWasHandedOver : public testing::Test {
+ protected:
+  void SetUp() override {
+    call.join_all({"ada", "bo", "cy", "di"});
+    order(call, "ada", kPromote, "di");
+  }
+  void hand_over(const Names& absent) {
+    leave_in_turn(call, {"cy", "di", "ada"});
+    say(call, "bo", "carried");
+    leave_in_turn(call, {"bo"});
+    suffer(call, Loss::kLogs);
+    for (const char* name : {"ada", "bo"}) call.restart(name);
+    expect_it_to_wait(call, ask_when_told(call, "ada"), absent);
+    leave_in_turn(call, {"bo"});
+    call.restart("di");
+    call.run_for(6s);
+  }
+  void expect_it_kept_by(const std::string& forcer) {
+    EXPECT_EQ(call.await(call.submit(forcer, forced_reopening()), 20s), Answer::kAcked);
+    EXPECT_THAT(call.chats(forcer), ElementsAre("carried"));
+  }
+
+  Story call{with_a_lone_server()};
+};
+
+TEST_F(ALineThatWasHandedOver, IsKeptIfAnotherModeratorForcesTheReopening) {
+  order(call, "ada", kPromote, "cy");
+  hand_over({"cy", "di"});
+  expect_it_kept_by("di");
+}
+
+TEST_F(ALineThatWasHandedOver, OutlastsARestartOnceNoModeratorCanBringItsDeletion) {
+  hand_over({"cy", "di"});
+  call.kill("ada");
+  call.restart("ada");
+  call.run_for(6s);
+  expect_it_kept_by("ada");
+}
+
 TEST(AnAskedReopening, WaitsForGuestsWhoLeftBeforeTheInviteWasReplaced) {
   Story call(with_a_lone_server());
   call.join_all({"ada", "bo", "cy"});

@@ -103,6 +103,7 @@ bool Exchange::handle(const Contact& from, const Canvass& canvass) {
     replica_.post.send(from.id, TurnedAway{Verdict::kOutdated});
     return true;
   }
+  if (keeper_election_.reopening().delays_answer(from.id, canvass)) return true;
   Holdings holdings = fetch_server_.answer(from.id, canvass);
   holdings.stamp = canvass.stamp;
   holdings.joined_elsewhere = has_joined_elsewhere(replica_);

@@ -86,11 +86,12 @@ bool Draft::write(Position committed) {
     }
   }
   replica_.commit_through(std::max(replica_.settled(), std::min(committed, end().position)));
-  cut(replica_.settled());
   Salvaged& for_keeper = replica_.older_entries.salvaged;
-  for_keeper.entries.merge(pieces.entries);
-  for_keeper.snapshots.merge(pieces.snapshots);
-  pieces = {};
+  const auto hand_on = [settled = replica_.settled()](auto& from, auto& to) {
+    while (!from.empty() && from.begin()->first <= settled) to.insert(from.extract(from.begin()));
+  };
+  hand_on(pieces.entries, for_keeper.entries);
+  hand_on(pieces.snapshots, for_keeper.snapshots);
   ledger_.reset();
   return true;
 }

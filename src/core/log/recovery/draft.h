@@ -5,7 +5,7 @@
 namespace lanternhall::control {
 
 // The log with which a reopening would begin its history: this peer's committed entries, and then
-// those that it has gathered. They stay in memory until the gathering is over, since the next
+// those that it has gathered. They stay in memory for as long as the next
 // member to answer may fill a gap in them, or bring a deletion of their text.
 class Draft {
  public:
@@ -31,6 +31,7 @@ class Draft {
   // What the draft's committed entries add up to.
   const Ledger& committed_ledger() const { return *committed_ledger_; }
   bool has_gap() const { return has_gap_; }
+  bool has_unwritten_entries() const { return end() > replica_.store.end(); }
 
   // Copies the draft into this peer's log, without the text that it has deleted. The entries up to
   // `committed` take effect. Returns false while it is waiting for the disk.

@@ -38,7 +38,8 @@ bool has_joined_elsewhere(Replica& replica) {
              : is_elsewhere(replica.whole_ledger());
 }
 
-void Gathering::begin_round() {
+void Gathering::begin_round(bool is_forced) {
+  is_forced_ = is_forced;
   step_ = Step::kCanvassing;
   began_ = replica_.now();
   due_ = kLongAgo;
@@ -59,7 +60,7 @@ bool Gathering::canvass(Alarm& alarm) {
     replica_.post.send(contact.id, Canvass{replica_.stamp(),
                                            promotions_of(replica_.id(), draft_.ledger(),
                                                          *replica_.context.config.suite),
-                                           this_release()});
+                                           this_release(), !is_forced_});
   }
   if (now >= due_) {
     replica_.transport.seek_members();

@@ -38,12 +38,13 @@ class Gathering {
   bool take_backup();
 
   // The steps of a round. Each returns true once it is done.
-  void begin_round();
+  void begin_round(bool is_forced);
+  bool is_forced() const { return is_forced_; }
   // Waits until every member that is heard has said what it holds, or has had time to.
   bool canvass(Alarm& alarm);
   // The keeper already has the log up to `stored`.
   bool collect(Position stored, Alarm& alarm);
-  // Ends the gathering, by copying the draft into this peer's log.
+  // Copies the draft into this peer's log.
   bool write(Alarm& alarm);
   bool has_begun_to_write() const { return step_ == Step::kWriting; }
   // This peer's log reaches all that was committed in any log of its branch that was named.
@@ -101,7 +102,8 @@ class Gathering {
 
   Replica& replica_;
   Step step_ = Step::kCanvassing;
-  Time began_;  // this round
+  bool is_forced_ = false;  // this round
+  Time began_;              // likewise
   Time due_ = kLongAgo;
   std::map<MemberId, Answer> answers_;
   std::optional<Backup> backup_;

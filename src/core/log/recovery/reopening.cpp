@@ -142,7 +142,7 @@ void Reopening::begin_round() {
   if (absent_.empty()) examined_history_ = client.view().history;
   if (!between_rounds_) backup_end_ = {};
   gathering_ = between_rounds_ ? std::move(between_rounds_) : std::make_unique<Gathering>(replica_);
-  gathering_->begin_round();
+  gathering_->begin_round(is_forced_);
   catch_up_.prepare_client();
   is_reading_backup_ = lacks_backup();
   if (is_reading_backup_) client.read(catch_up_.read_after());
@@ -205,15 +205,41 @@ Reopening::Step Reopening::gather(Gathering& gathering, Alarm& alarm) {
   if (lacks_backup()) return end_round(alarm);
   if (!moderates(replica_.id(), gathering.draft().ledger()))
     return give_up(explain(Verdict::kNotModerator).text);
-  absent_ = is_forced_ ? std::vector<std::string>{} : absent_from(gathering);
+  absent_ = gathering.is_forced() ? std::vector<std::string>{} : absent_from(gathering);
   const bool may_go_on = absent_.empty() && (is_asked_ || heard_keeper_until_it_failed());
-  return may_go_on ? finish(gathering, alarm) : end_round(alarm);
+  return may_go_on || may_write_early(gathering) ? finish(gathering, alarm) : end_round(alarm);
+}
+
+// What is in this peer's log outlasts a restart, and reaches other reopeners. So the draft is
+// written as soon as nobody who is awaited can fill a gap in it, or can have deleted its chat, as
+// only a moderator may.
+bool Reopening::may_write_early(const Gathering& gathering) const {
+  const Draft& draft = gathering.draft();
+  const auto may_have_deleted = [&](const auto& each) {
+    return each.second.is_appointed() && awaits(each.second, gathering);
+  };
+  return is_asked_ && draft.has_unwritten_entries() &&
+         (overtaken_at_ || (!draft.has_gap() && absent_.back() != kUnknownGuest &&
+                            std::ranges::none_of(draft.ledger().devices(), may_have_deleted)));
+}
+
+// The next round first takes in the asker's own log, with any deletion. The asker waits for an
+// answer only so long.
+bool Reopening::delays_answer(MemberId asker, const Canvass& canvass) {
+  const Gathering* gathering = gathering_ ? gathering_.get() : between_rounds_.get();
+  if (canvass.will_wait || !is_asked_ || is_forced_ || !gathering ||
+      !gathering->draft().has_unwritten_entries() || !moderates(asker, gathering->draft().ledger()))
+    return false;
+  if (!overtaken_at_) overtaken_at_ = next_canvass_ = replica_.now();
+  return replica_.now() < *overtaken_at_ + kHostIsGoneAfter - kBetweenCanvasses;
 }
 
 Reopening::Step Reopening::finish(Gathering& gathering, Alarm& alarm) {
   if (!gathering.write(alarm)) return Step::kWait;
+  overtaken_at_.reset();
   // What was gathered may have named yet another keeper, which is gone too.
   if (is_at_other_keeper_) replica_.keeper.accept_any_keeper();
+  if (!absent_.empty()) return end_round(alarm);
   gathering.drop_what_was_never_acknowledged();
   return Step::kStand;
 }
@@ -329,6 +355,7 @@ void Reopening::end() {
   gathering_.reset();
   if (is_asked_) between_rounds_.reset();
   absent_.clear();
+  overtaken_at_.reset();
   other_branch_.clear();
   is_asked_ = is_forced_ = takes_back_ = is_at_other_keeper_ = false;
 }

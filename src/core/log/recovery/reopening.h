@@ -39,6 +39,9 @@ class Reopening {
   // history that is new to this peer, which it must give way to or examine.
   std::optional<Step> on_refusal();
   Step give_up(std::string_view why);
+  // Another moderator is about to force a reopening, which must get what has been gathered here.
+  // Returns true if the answer to its canvass should wait until that is in this peer's log.
+  bool delays_answer(MemberId asker, const Canvass& canvass);
   // Ends the reopening, whether or not it has succeeded.
   void end();
 
@@ -69,6 +72,7 @@ class Reopening {
   bool lacks_backup() const;
   std::optional<Step> read_backup(Gathering& gathering, Alarm& alarm);
   Step gather(Gathering& gathering, Alarm& alarm);
+  bool may_write_early(const Gathering& gathering) const;
   Step finish(Gathering& gathering, Alarm& alarm);
   Step end_round(Alarm& alarm);
   bool heard_keeper_until_it_failed() const;
@@ -98,6 +102,7 @@ class Reopening {
   std::map<MemberId, std::string> other_branch_;  // see CatchUp::OtherBranch
   std::string failure_;
   Time next_canvass_ = kLongAgo;
+  std::optional<Time> overtaken_at_;  // by such a moderator, since the draft was last written
 };
 
 // How long a moderator waits for the keeper's answer to each step.

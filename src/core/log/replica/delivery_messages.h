@@ -208,9 +208,10 @@ struct Canvass {
   Duration stamp{};
   Promotions promotions;
   Release release;
+  bool will_wait = false;  // for the absent, since this reopening is not forced
 
   static void after_history(auto& self, auto& codec) {
-    codec.trailing_extensions(extension<120>(self.release));
+    codec.trailing_extensions(extension<120>(self.release), extension<121>(self.will_wait));
   }
   static void fields(auto& self, auto& codec) { codec(self.stamp, self.promotions); }
 };
