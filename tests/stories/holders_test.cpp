@@ -281,6 +281,20 @@ TEST_F(ALineThatWasHandedOver, OutlastsARestartOnceNoModeratorCanBringItsDeletio
   expect_it_kept_by("ada");
 }
 
+// A run that hears nobody notes that every 30 s, and one such moment falls within her upload.
+TEST(AReopenerWhoIsAlone, FinishesASlowUpload) {
+  play_unchecked(with_a_lone_server(), [](Story& call) {
+    call.join("ada");
+    write_many_lines(call, "ada");
+    leave_in_turn(call, {"ada"});
+    suffer(call, Loss::kLogs);
+    call.restart("ada");
+    call.run_for(27s);
+    call.impair({"ada"}, {.up_kbps = 250});
+    EXPECT_EQ(call.await(ask_when_told(call, "ada"), 1min), Answer::kAcked);
+  });
+}
+
 TEST(AnAskedReopening, WaitsForGuestsWhoLeftBeforeTheInviteWasReplaced) {
   Story call(with_a_lone_server());
   call.join_all({"ada", "bo", "cy"});

@@ -9,8 +9,8 @@ inline Setting kept_by_servers(uint64_t seed = 1) {
 }
 
 // Until a call has the rules of 0.6.1, a guest who finds its meeting gone silent at a lone server
-// gets no answer until 10 s after that, and its line then goes in with its next try.
-inline constexpr Duration kVisitorsWait = 11s;
+// gets no answer until 10 s after that.
+inline constexpr Duration kVisitorsWait = 10500ms;
 
 inline void say(Story& call, const std::string& who, const std::string& text,
                 Duration within = 6s) {

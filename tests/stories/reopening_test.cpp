@@ -152,7 +152,7 @@ TEST_P(Reopening, AHostThatJoinedLateFirstFetchesWhatTheOthersHold) {
   say(call, "bo", "two", 15s);
   for (const char* name : {"ada", "bo", "di"}) call.kill(name);
   call.restart("cy");
-  say(call, "cy", "three", kVisitorsWait);
+  say(call, "cy", "three", kVisitorsWait + 500ms);  // the line goes in only with its next try
   EXPECT_EQ(call.chats("cy").size(), kLines + 3);
 }
 

@@ -15,7 +15,11 @@ void MeetingEnd::review_isolation() {
   if (finding == kNothing || role_.is_stopped()) return;
   if (finding == kSlept || (finding == kBegan && replica_.attendance.has_attended()))
     replica_.context.driver.notify(MicrophoneMuted{});
-  const bool has_led = role_.leader() != nullptr;
+  // A winner that has yet to host may be uploading a reopened log. If it already had no meeting
+  // when it was elected, it has lost none since.
+  const bool had_no_meeting =
+      finding == kContinuing || (finding == kBegan && !replica_.attendance.has_attended());
+  const bool has_led = role_.leader() != nullptr && (replica_.host.is_self() || !had_no_meeting);
   if (has_led) role_.step_down();
   // After a break, what the keeper last said is out of date, so the connection is closed. But a
   // peer that was only busy with a long read keeps it.
