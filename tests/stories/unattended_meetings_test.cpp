@@ -67,6 +67,37 @@ TEST_F(AnArchiver, EndsTheMeetingOfThoseWhoCrashedWhenTheNextPersonComes) {
   EXPECT_TRUE(last_join_of("di").begins_meeting);
 }
 
+TEST_F(AnArchiver, LetsInTheVisitorWhomItAdmitsAfterThePeopleHaveCrashed) {
+  ask("ada", kPromote, "bot");
+  ask("ada", kDoor, "lobby");
+  for (const char* name : {"ada", "bo", "cy"}) call.kill(name);
+  call.run_for(1min);
+  call.arrive("di");
+  ASSERT_TRUE(call.run_until([&] { return meeting("bot").waiting.size() == 1; }, 20s));
+  ask("bot", kAdmit, "di");
+  EXPECT_TRUE(call.run_until([&] { return call.state("di") == PeerState::kConnected; }));
+}
+
+using KnownIssueOfArchivers = AnArchiver;
+
+TEST_F(KnownIssueOfArchivers, WhatOneWritesAfterThePeopleHaveCrashedIsShownToTheNextPerson) {
+  for (const char* name : {"ada", "bo", "cy"}) call.kill(name);
+  call.run_for(1min);
+  say(call, "bot", "agenda");
+  call.join("di");
+  call.run_for(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(call.chats("di"), ElementsAre("agenda")), "agenda");
+}
+
+TEST_F(KnownIssueOfArchivers, ALimitAfterThePeopleHaveCrashedGetsNoLaterRequestRefused) {
+  ask("ada", kPromote, "bot");
+  for (const char* name : {"ada", "bo", "cy"}) call.kill(name);
+  call.run_for(1min);
+  call.order("bot", kWhoMaySpeak, "moderators");
+  const Answer answer = call.await(call.chat("bot", "welcome"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
+}
+
 TEST_F(AnArchiver, TakesNoSleeperForTheMeeting) {
   for (const char* name : {"ada", "cy"}) call.kill(name);
   call.pause("bo");

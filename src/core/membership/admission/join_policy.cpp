@@ -196,6 +196,7 @@ void JoinPolicy::append_door(const Entry& order) {
 }
 
 void JoinPolicy::on_visit(const RunId& run, const Visit& visit) {
+  if (!visit.name.empty() && !roll_call_.lets_wait_in_lobby()) return;
   if (replication_.established() && has_room()) waiting_list_.on_visit(run, visit);
 }
 

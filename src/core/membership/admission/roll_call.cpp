@@ -63,6 +63,12 @@ bool RollCall::lets_store(const Entry& request) {
   return false;
 }
 
+// A visitor's admission would lapse with the meeting that its join then ends.
+bool RollCall::lets_wait_in_lobby() {
+  call();
+  return !unattended_;
+}
+
 // The meeting's chat stays open to newcomers only if a person is still in that meeting. A person
 // who joins again would keep it open from then on, so that join needs the same proof, unless the
 // person was alone.

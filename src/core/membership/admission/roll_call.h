@@ -20,10 +20,11 @@ class RollCall {
   RollCall(Replica& replica, Replication& replication)
       : replica_(replica), replication_(replication) {}
 
-  // These two must be asked again until they return true. The first says whether a knock may be
+  // These three must be asked again until they return true. The first says whether a knock may be
   // answered with that verdict yet.
   bool lets_answer(const Entry& join, Verdict verdict);
   bool lets_store(const Entry& request);
+  bool lets_wait_in_lobby();
 
   // People have not been heard lately, or not for long enough that all of them could have answered.
   bool misses_people() const { return replica_.now() - kHostIsGoneAfter < missed_people_at_; }
