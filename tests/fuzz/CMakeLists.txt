@@ -5,7 +5,7 @@ target_include_directories(fuzz_room PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fuzz_room PUBLIC lanternhall_browser lanternhall_runtime)
 
 # LONGEST is a little over the longest input that the product accepts, or the length of a script of
-# several steps. CI plays the target's corpus and MUTANTS edits of it, in ten or twenty seconds.
+# several steps. CI plays the target's corpus and MUTANTS edits of it, fewer where a run is slow.
 function(lanternhall_fuzzer name)
   cmake_parse_arguments(PARSE_ARGV 1 arg "" "LONGEST;MUTANTS" "")
   add_executable(fuzz_${name} EXCLUDE_FROM_ALL ${name}.cpp)
