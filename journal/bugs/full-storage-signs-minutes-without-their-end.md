@@ -6,6 +6,8 @@
 
 **Cause.** Minutes are signed from what is stored, and a member goes on while its storage fails.
 
-**Fix.** Signing is refused, with the cause, while the storage lacks events that the page has shown and that may belong to the chosen meeting. It works again once there is room. Joins and leaves do not count, because a member applies its own leave before it is stored, and the screen after leaving offers the minutes. The first fix missed that, which `test_assembly.py` showed under load.
+**Fix.** A request for signed minutes names the last event that the page knew, and waits until the storage has it. After 5 s it is refused, with the cause. The screen after leaving cannot wait, so it offers the minutes only if the storage has every event of the votes.
+
+**What failed.** The first fix refused at once whenever the storage was behind. A healthy browser's storage often is, by one write, so a test from outside got three refusals of four during a burst of chat.
 
 **Test.** `MinutesOfTabs.AreNotSignedWhileTheStorageLacksTheirEnd`.

@@ -1,8 +1,8 @@
 // Puts the room's files in the user's downloads.
 
+import { call } from "./backend.js";
 import { complain } from "./chat.js";
 import { all, byId } from "./elements.js";
-import { act } from "./requests.js";
 
 /** @type {import("./types.js").View["files"]} what the room left when it ended */
 let left;
@@ -34,7 +34,7 @@ export function drawSaving({ files, has_earlier_minutes, may }) {
 
 /** @param {string} what */
 async function save(what) {
-  downloadAll(left?.[what] ?? (await act({ do: "save", what })).files ?? []);
+  downloadAll(left?.[what] ?? await call.files(what));
 }
 
 for (const button of all("[data-saves]")) button.onclick = () => save(button.dataset.saves ?? "").catch(complain);

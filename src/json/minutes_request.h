@@ -11,8 +11,7 @@ namespace lanternhall {
 struct WhichMeetings {
   uint64_t holding = 0;  // the one that has the event with this index
   bool earlier = false;  // all that people held before the latest
-  // The index of the last event that the moderator has been shown, other than a join or a leave.
-  // Storage that is failing may lack it.
+  // The index of an event that the moderator has been shown. Storage may not have it yet.
   uint64_t shown = 0;
 };
 

@@ -17,7 +17,7 @@ std::vector<Json> logged_lines(const StoredState& stored, MemberId member,
                                uint64_t known_through = 0);
 bool is_deletion(const Json& line);
 
-// Of at least one meeting, oldest first.
+// Oldest first. Empty only if the storage has yet to reach what was shown.
 Result<std::vector<SignedMinutes>> sign_minutes(const StoredState& stored,
                                                 const StoredProfile& profile,
                                                 const Secret& identity, WhichMeetings which,

@@ -146,7 +146,8 @@ std::optional<PageRequest> request_in(Fields& fields) {
   if (verb == "record") return Record{fields.flag("on")};
   if (verb == "quality") return ShowQuality{fields.flag("on")};
   if (verb == "save")
-    return Save{fields.text("what"), fields.has("meeting") ? fields.number("meeting") : 0};
+    return Save{fields.text("what"), fields.has("meeting") ? fields.number("meeting") : 0,
+                fields.has("shown") ? fields.number("shown") : 0};
   if (verb == "clock")
     return SetClock{fields.number("unix_ms"), fields.within("utc_offset_minutes", kMinutesADay)};
   if (verb == "leave") return Leave{};

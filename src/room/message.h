@@ -71,6 +71,7 @@ struct SetClock {
 struct Save {
   std::string what;
   uint64_t meeting = 0;  // for signed minutes, the index of any of its events
+  uint64_t shown = 0;    // they are not given until the storage has the event with this index
 
   bool is_signed() const { return what == "signed_minutes" || what == "earlier_signed_minutes"; }
 };

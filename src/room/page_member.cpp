@@ -45,8 +45,6 @@ void PageMember::on_event(const Event& event) {
   if (const auto* shown = std::get_if<Showing>(&event)) showing_ = translated(*shown);
   const CallEvent outer = translated(event, session_);
   if (outer.is_logged()) taken_through_ = outer.index;
-  if (outer.is_logged() && outer.type != Type::kJoin && outer.type != Type::kLeave)
-    last_business_ = outer.index;
   members_changed_ |= may_change_members(outer);
   media_.on_event(now(), outer);
   // A flood of joins would list the members once for each.
@@ -97,7 +95,6 @@ uint64_t PageMember::send_message(std::string_view body, const CallMember& to,
 }
 
 Result<std::vector<SignedMinutes>> PageMember::signed_minutes(WhichMeetings which) const {
-  which.shown = last_business_;
   return sign_minutes ? sign_minutes(which, taken_through_) : Participant::signed_minutes(which);
 }
 

@@ -79,7 +79,6 @@ class PageMember final : private CallSession::Listener, private Participant {
   std::vector<ShownTrack> showing_;
   RequestId last_request_ = 0;
   uint64_t taken_through_ = 0;
-  uint64_t last_business_ = 0;  // see WhichMeetings::shown
   bool members_changed_ = false;
   MediaPort media_{*this};
   CallSession session_;

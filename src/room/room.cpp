@@ -133,7 +133,9 @@ void Room::on_event(const CallEvent& event) {
       take_caption(event);
       break;
     case Type::kVoteOpened:
-      has_seen_vote_ = true;
+    case Type::kBallot:
+    case Type::kVoteClosed:
+      last_of_vote_ = event.index;
       break;
     case Type::kMeeting:
       follow_meeting();
@@ -186,8 +188,11 @@ void Room::on_ended(const CallEvent& last) {
   for (const char* what : {"minutes", "earlier_minutes", "quality"})
     view_["files"][what] = files(what);
   // Signing replays the whole log, which is worth the wait only after a vote.
-  if (!has_seen_vote_) return;
-  if (const Result<json> minutes = signed_minutes({})) view_["files"]["signed_minutes"] = *minutes;
+  // Nothing can wait for the storage now, so they need only have the whole vote.
+  if (last_of_vote_ == 0) return;
+  if (const Result<json> minutes = signed_minutes({.shown = last_of_vote_});
+      minutes && !minutes->empty())
+    view_["files"]["signed_minutes"] = *minutes;
 }
 
 // Only this member's own entry says whether it is muted. It has none once it has left, or while it
@@ -404,7 +409,8 @@ std::string Room::receive(std::string_view message) {
   if (asked_ != 0) answer["request"] = asked_;
   const Save* save = request && error.empty() ? std::get_if<Save>(&*request) : nullptr;
   if (save != nullptr && save->is_signed()) {
-    const Result<json> minutes = signed_minutes({save->meeting, save->what != "signed_minutes"});
+    const Result<json> minutes =
+        signed_minutes({save->meeting, save->what != "signed_minutes", save->shown});
     answer[minutes ? "files" : "error"] = minutes ? *minutes : json(minutes.why());
   } else if (save != nullptr) {
     answer["files"] = files(save->what);

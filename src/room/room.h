@@ -99,8 +99,8 @@ class Room {
   uint64_t quietings_ = 0;  // and a moderator only the microphone
   bool muted_ = false;
   bool is_in_audience_ = false;
-  bool has_seen_vote_ = false;
-  bool saw_mute_ = false;  // the order for that
+  uint64_t last_of_vote_ = 0;  // the index of the last event of any vote
+  bool saw_mute_ = false;      // the order for that
   // The list of members may show an unmute before or after the log has said whose doing it was.
   enum class Unmuter : uint8_t { kModerator, kNotYetKnown, kNobody };
   Unmuter unmuter_ = Unmuter::kModerator;

@@ -126,3 +126,17 @@ def test_two_accounts_of_one_name_share_a_browser_and_nothing_else(call: TabCall
     assert (first[0], other[0], first_again[0], other_again[0]) == (0, 0, 1, 1)
     assert first[1] == first_again[1] != other[1] == other_again[1]
     assert len(dict(devices)) == len(set(devices)), "a device was named for both accounts"
+
+
+def test_minutes_that_are_signed_during_a_burst_of_chat_have_all_before_it(call: TabCall) -> None:
+    app = App(call.open_browser("chromium"))
+    app.prepare(server=call.server.url)
+    assert app.join(name="ada") is None
+    assert app.get("""{
+        for (let round = 0; round < 5; ++round) {
+            const lines = Array.from({ length: 20 }, (_, line) => call.chat(`${round} ${line}`));
+            await lines[9];
+            if (!(await call.signedMinutes()).includes(`"${round} 9"`)) return round;
+            await Promise.all(lines);
+        }
+    }""") is None

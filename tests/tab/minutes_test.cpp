@@ -243,12 +243,15 @@ TEST_F(MinutesOfTabs, AreNotSignedWhileTheStorageLacksTheirEnd) {
   say(bo, "the objection");
   time.run_for(5s);
   ASSERT_EQ(ada.chat_lines.back(), "the objection");
-  EXPECT_EQ(ada.save("signed_minutes"), "");
-  EXPECT_THAT(ada.latest["error"].get<std::string>(), HasSubstr("could not be stored"));
+  const auto signed_files = [&] {
+    ada.ask({{"do", "save"}, {"what", "signed_minutes"}, {"shown", ada.view["index"]}});
+    return ada.latest["files"].dump();
+  };
+  EXPECT_EQ(signed_files(), "[]");
 
   profiles["ada"].is_full = false;
   time.run_for(5s);
-  EXPECT_THAT(ada.save("signed_minutes"), HasSubstr("the objection"));
+  EXPECT_THAT(signed_files(), HasSubstr("the objection"));
 }
 
 }  // namespace

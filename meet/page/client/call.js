@@ -64,6 +64,8 @@ import { WorkerRoom } from "./worker_room.js";
  *   | { do: "reopen", force?: boolean }} CallRequest
  */
 
+const STORED_WITHIN_MS = 5000;
+
 /** @type {Partial<Record<Ending["reason"], string>>} The call gives no cause for these endings. */
 const ENDINGS = {
   left: "You have left the meeting.",
@@ -99,6 +101,7 @@ export class Call {
   /** @type {Room} */
   #room;
   #requests;
+  #lastIndex = 0; // of which the application has been told
   /** @type {{ [Type in keyof Listeners]: Set<Listeners[Type]> }} */
   #listeners = { change: new Set(), applied: new Set(), message: new Set(), event: new Set(), notice: new Set() };
   /** @type {"new" | "starting" | "running" | "ended"} */
@@ -356,8 +359,22 @@ export class Call {
    * @param {{ meeting?: number }} [which] the index of any of its events. Without it, the latest meeting is signed.
    */
   async signedMinutes({ meeting } = {}) {
-    const { files = [] } = await this.send({ do: "save", what: "signed_minutes", meeting });
-    return files[0].text;
+    return (await this.files("signed_minutes", meeting))[0].text;
+  }
+
+  /**
+   * @internal Signed minutes are made from what is stored, so they wait until that has all that was known when they were asked for.
+   * @param {string} what
+   * @param {number} [meeting]
+   */
+  async files(what, meeting) {
+    const shown = this.#lastIndex;
+    for (const until = performance.now() + STORED_WITHIN_MS; performance.now() < until;) {
+      const { files = [] } = await this.send({ do: "save", what, meeting, shown });
+      if (files.length > 0 || what !== "signed_minutes") return files;
+      await new Promise((resolve) => setTimeout(resolve, STORED_WITHIN_MS / 20));
+    }
+    throw new Refused("The latest events could not be stored in this browser, so make room and try again.");
   }
 
   /**
@@ -439,6 +456,7 @@ export class Call {
 
   /** @param {CallEvent} event */
   #takeEvent(event) {
+    if (event.event === "applied" || event.event === "acked") this.#lastIndex = Math.max(this.#lastIndex, event.index ?? 0);
     this.#requests.follow(event);
     this.#tell("event", event);
     if (event.event === "applied" || event.event === "message") this.#tell(event.event, event);

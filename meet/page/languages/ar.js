@@ -61,6 +61,7 @@ export default {
   "Reactions": "التفاعلات",
   "Join again": "الانضمام مجددًا",
   "Save those of the meeting before": "حفظ محضر الاجتماع السابق",
+  "The latest events could not be stored in this browser, so make room and try again.": "تعذّر حفظ آخر الأحداث في هذا المتصفح، فأفرغ بعض المساحة وحاول مرة أخرى.",
   "Save signed minutes": "حفظ المحضر الموقّع",
   "Save signed minutes of earlier meetings": "حفظ المحاضر الموقّعة للاجتماعات السابقة",
   "Save a connection report": "حفظ تقرير الاتصال",

@@ -61,6 +61,7 @@ export default {
   "Reactions": "Reacciones",
   "Join again": "Volver a entrar",
   "Save those of the meeting before": "Guardar la de la reunión anterior",
+  "The latest events could not be stored in this browser, so make room and try again.": "No se han podido guardar los últimos sucesos en este navegador. Libera espacio e inténtalo de nuevo.",
   "Save signed minutes": "Guardar el acta firmada",
   "Save signed minutes of earlier meetings": "Guardar las actas firmadas de reuniones anteriores",
   "Save a connection report": "Guardar un informe de conexión",
