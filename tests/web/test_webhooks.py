@@ -125,7 +125,7 @@ def test_a_service_that_hosts_hides_no_silence_of_the_people(call: Call, backend
 
     def last_observation() -> str:
         seen = [event for event in backend.events if event["type"].endswith(("silent", "resumed"))]
-        return str(max(seen, key=lambda event: event["time_ms"])["type"]) if seen else ""
+        return str(max(seen, key=lambda event: int(event["time_ms"]))["type"]) if seen else ""
 
     ada.pause()
     wait_until(lambda: bot.host_name == "bot", "the service to host")
