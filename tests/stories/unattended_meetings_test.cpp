@@ -78,6 +78,30 @@ TEST_F(AnArchiver, LetsInTheVisitorWhomItAdmitsAfterThePeopleHaveCrashed) {
   EXPECT_TRUE(call.run_until([&] { return call.state("di") == PeerState::kConnected; }));
 }
 
+// The archiver's short time as the host must not make the dead meeting seem to go on.
+class AnArchiverThatComesToADeadMeeting : public AnArchiver,
+                                          public testing::WithParamInterface<bool> {};
+
+TEST_P(AnArchiverThatComesToADeadMeeting, BringsNoSleepersLineToTheNextPerson) {
+  for (const char* name : {"ada", "cy", "bot"}) call.kill(name);
+  const Ticket line = call.chat("bo", "for the old meeting");
+  call.pause("bo");
+  call.run_for(45s);
+  come_back("bot");
+  leave_in_turn(call, {"bot"});
+  const bool returns = GetParam();
+  if (returns) come_back("bot");
+  call.run_for(2s);
+  call.join("di");
+  EXPECT_EQ(call.stats("di").members.size(), returns ? 2U : 1U);
+  call.wake("bo");
+  EXPECT_EQ(call.await(line, 20s), Answer::kRefused);
+  call.run_for(2s);
+  EXPECT_THAT(call.chats("di"), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(WhetherItReturns, AnArchiverThatComesToADeadMeeting, testing::Bool());
+
 using KnownIssueOfArchivers = AnArchiver;
 
 TEST_F(KnownIssueOfArchivers, WhatOneWritesAfterThePeopleHaveCrashedIsShownToTheNextPerson) {

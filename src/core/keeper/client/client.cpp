@@ -240,7 +240,7 @@ class Client::Parts {
         if (!is_lone) won.votes.push_back(*second->vote);
         certificate = won;
         base = a->verdict->end;
-        vacancy = std::min({a->verdict->host_silence, b->verdict->host_silence,
+        vacancy = std::min({a->verdict->meeting_silence(), b->verdict->meeting_silence(),
                             quorum.longest_possible_silence()});
         base_key_ = a->log_key();
         if (a->verdict->may_take_back && !base_key_) reader.reset();

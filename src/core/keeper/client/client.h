@@ -91,8 +91,9 @@ struct View {
   uint64_t history = 0;  // of the newest log
   LogEnd end;            // of that log
   Position kept = 0;     // that log is committed at least so far
-  Duration host_silence{};  // since a server heard the host, or a day if none has timed it
-  bool full = false;        // the host should refuse chat. Joins and orders have a reserve
+  Duration host_silence{};     // since a server heard the host, or a day if none has timed it
+  Duration meeting_silence{};  // see Report
+  bool full = false;           // the host should refuse chat. Joins and orders have a reserve
   // The longest uptime of any server. Silence beyond that may only mean that the servers were down.
   Duration uptime{};
   uint32_t chat_days = 0;       // after which a server erases chat, or 0
@@ -215,8 +216,8 @@ class Client {
   Refusal refusal() const;
   // From kElected on: the log that this reign must build on.
   LogEnd base() const;
-  // While the office is kElected: for how long the servers that voted had heard no host. The figure
-  // in view() may be older.
+  // While the office is kElected: the meeting's silence at the servers that voted. The figure in
+  // view() may be older.
   Duration vacancy() const;
   // Makes base() empty, for a reopener that takes the record back from someone else.
   void disown_base();

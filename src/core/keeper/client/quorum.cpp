@@ -123,7 +123,7 @@ Duration Quorum::longest_possible_silence() const {
   for (const Connection* member : members_) {
     if (status_at(*member) < AccessStatus::kForgotten) continue;
     const Duration age = context_.now - member->reported_at();
-    longest = std::min(longest, member->report().value_or(Report{}).host_silence + age);
+    longest = std::min(longest, member->report().value_or(Report{}).meeting_silence() + age);
   }
   return longest;
 }
@@ -160,7 +160,7 @@ void Quorum::review_log() {
   const Report* newest = nullptr;
   view_.newest = view_.certified = {};
   view_.host = {};
-  view_.host_silence = 24h;
+  view_.host_silence = view_.meeting_silence = 24h;
   view_.uptime = {};
   view_.last_host = last_host();
   view_.epoch = epoch();
@@ -177,8 +177,10 @@ void Quorum::review_log() {
         (report.host != Holder{} || report.status == AccessStatus::kBanned ||
          report.status >= AccessStatus::kForgotten)) {
       if (report.host != Holder{}) view_.host = report.host;
-      if (!member->is_silent() || !in_touch())
+      if (!member->is_silent() || !in_touch()) {
         view_.host_silence = std::min(view_.host_silence, report.host_silence);
+        view_.meeting_silence = std::min(view_.meeting_silence, report.meeting_silence());
+      }
     }
     dormant += report.is_dormant;
     view_.uptime = std::max(view_.uptime, report.uptime);
@@ -189,8 +191,9 @@ void Quorum::review_log() {
   }
   // An idle host contacts the servers in turn, and may have been heard last by the one that has yet
   // to answer.
-  if (view_.host_silence < 24h && awaits_a_server())
-    view_.host_silence = std::max(view_.host_silence - kHostsTurn, {});
+  for (Duration* silence : {&view_.host_silence, &view_.meeting_silence}) {
+    if (*silence < 24h && awaits_a_server()) *silence = std::max(*silence - kHostsTurn, {});
+  }
   view_.is_dormant = dormant > 0 && dormant >= needed();
   if (!newest) return;
   if (view_.history != newest->tip.reign.history) view_.kept = 0;

@@ -28,7 +28,8 @@ class Quorum {
   bool is_silent() const;
   Duration round_trip() const { return slowest(&Connection::round_trip); }
   Duration path_round_trip() const { return slowest(&Connection::path_round_trip); }
-  // How long the host has been silent, if no server has heard it since that server's last report.
+  // How long the meeting has been silent, if no server has heard it since that server's last
+  // report.
   Duration longest_possible_silence() const;
 
   // The greatest value that a quorum has reached. A server counts only if `runs_of` gives its runs,

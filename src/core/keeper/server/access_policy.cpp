@@ -159,6 +159,9 @@ void AccessPolicy::report(Visitor& visitor, const Record* record, uint64_t seria
     }
     report.founder = record->log().summary.founding.by;
     report.host_silence = record->host_silence();
+    if (report.status != AccessStatus::kBanned)
+      report.unattended_s =
+          static_cast<uint32_t>((record->meeting_silence() - report.host_silence) / 1s);
     report.is_dormant = record->is_dormant(report.uptime);
     report.is_long_vacant = record->is_long_vacant(report.uptime);
     report.tip = record->tip();

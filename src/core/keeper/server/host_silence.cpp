@@ -45,6 +45,16 @@ Duration Record::host_silence() const {
   return std::min(calendar.since(*heard), kUnknownSilence);
 }
 
+Duration Record::meeting_silence() const {
+  if (!host_heard_ || head_.hosting.goes_on) return host_silence();
+  const Calendar& calendar = journal_.meta().calendar;
+  const bool was_heard_since_loading = meeting_heard_ != Duration{};
+  const Duration heard = was_heard_since_loading ? meeting_heard_ : head_.hosting.heard;
+  if (!was_heard_since_loading && (heard == Duration{} || !calendar.has_timed(heard)))
+    return kUnknownSilence;
+  return std::clamp(calendar.since(heard), host_silence(), kUnknownSilence);
+}
+
 bool Record::is_dormant(Duration uptime) const {
   const std::optional<Duration> heard = host_last_heard();
   return (heard ? journal_.meta().calendar.since(*heard) : uptime) >= kOrdersEndAfter;

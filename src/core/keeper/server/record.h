@@ -129,7 +129,8 @@ class Record {
   // Returns a day if no host was ever heard, or if the server has since had a stop that it could
   // not time.
   Duration host_silence() const;
-  // For these two, see Report.
+  // For these three, see Report.
+  Duration meeting_silence() const;
   bool is_dormant(Duration uptime) const;
   bool is_long_vacant(Duration uptime) const;
   // Records it if the host has fallen silent. Returns true while the host is heard.

@@ -274,6 +274,10 @@ struct Report {
   Release finalised;            // see Commons
   uint32_t held_ms = 0;         // while it waited for the disk
   std::optional<LastHost> last_host;
+  uint32_t unattended_s = 0;  // how much of meeting_silence() had a service as the host
+
+  // Like `host_silence`, but a service that hears no person does not count as a host.
+  Duration meeting_silence() const { return host_silence + unattended_s * 1s; }
 
   static void fields(auto& self, auto& codec) {
     codec(self.serial, self.runs, self.status, self.promised, self.certified, self.host,
@@ -287,7 +291,8 @@ struct Report {
     if (self.status == AccessStatus::kShutOut) codec(self.link_was_replaced);
     codec.trailing_extensions(extension<72>(self.last_host), extension<80>(self.finalised),
                               extension<90>(self.minutes_ahead), extension<115>(self.held_ms),
-                              extension<140>(self.date_ms), extension<141>(self.demands_grants));
+                              extension<140>(self.date_ms), extension<141>(self.demands_grants),
+                              extension<142>(self.unattended_s));
     codec.require(self.date_ms < uint64_t{1} << 50);
   }
 };

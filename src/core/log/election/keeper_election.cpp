@@ -519,7 +519,7 @@ Mandate KeeperElection::begin_reign(const Candidacy& candidacy, const LogEnd& ba
   LANTERNHALL_REQUIRE(candidacy.purpose != Purpose::kReopen || reopening_.has_all_or_is_forced());
   store.set_vote(candidacy.reign.term, replica_.id());
   const Duration silence =
-      replica_.attendance.has_joined() ? Duration{} : client.view().host_silence;
+      replica_.attendance.has_joined() ? Duration{} : client.view().meeting_silence;
   if (was_empty)
     boundary_.skip_earlier_events(client.view().servers == 1 ? base.position : client.view().kept);
   const Gathering* gathering = reopening_.gathering();

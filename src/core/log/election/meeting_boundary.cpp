@@ -42,13 +42,13 @@ void MeetingBoundary::review() {
   const bool hears_host = replica_.host.age() < kHostIsGoneAfter;
   if (hears_host || (has_answer && client->view().end != keepers_end_)) {
     has_answer_ = is_dormant_ = false;
-    host_silence_ = {};
+    meeting_silence_ = {};
   }
   if (hears_host || !has_answer) return;
   const keeper::View& view = client->view();
   keepers_end_ = view.end;
   has_answer_ = true;
-  host_silence_ = std::max(host_silence_, view.host_silence);
+  meeting_silence_ = std::max(meeting_silence_, view.meeting_silence);
   // A server that has lost a part of the log may also have lost its record of later hosts.
   is_dormant_ = status == keeper::AccessStatus::kAdmitted && (is_dormant_ || view.is_dormant);
 }
@@ -117,7 +117,7 @@ Boundary MeetingBoundary::decide_unsure(const Ledger& ledger, bool holds_orders)
   if (holds_orders && replica_.isolation.woke_at() == kLongAgo && ledger.present(replica_.run()))
     return Boundary::kBacklog;
   const keeper::Client* client = replica_.keeper.client();
-  const Duration silence = std::max(host_silence_, client ? client->vacancy() : Duration{});
+  const Duration silence = std::max(meeting_silence_, client ? client->vacancy() : Duration{});
   // Everyone on the roster may have left since, in entries that the keeper has lost.
   if (client && client->view().status == keeper::AccessStatus::kForgotten)
     return Boundary::kMeeting;
@@ -140,9 +140,9 @@ Boundary MeetingBoundary::decide_unsure(const Ledger& ledger, bool holds_orders)
 // meeting gives those who were a moment to reach them first.
 Time MeetingBoundary::last_host_awaited_until() {
   const keeper::View& view = replica_.keeper.open().view();
-  if (view.is_closed || view.host_silence >= kLongestOutage) return kLongAgo;
+  if (view.is_closed || view.meeting_silence >= kLongestOutage) return kLongAgo;
   const Ledger& ledger = replica_.whole_ledger();
-  const bool is_vacant = view.host_silence >= keeper::kMeetingEndsAfter;
+  const bool is_vacant = view.meeting_silence >= keeper::kMeetingEndsAfter;
   const bool is_current = replica_.store.last() >= view.end.position || !is_vacant;
   const bool is_listed = is_current && ledger.roster().find(replica_.id());
   const bool was_last_host = view.host.member == replica_.id();

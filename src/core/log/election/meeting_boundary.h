@@ -49,7 +49,7 @@ class MeetingBoundary {
 
  private:
   bool has_stayed(const Ledger& ledger) const;
-  bool is_vacant() const { return host_silence_ >= keeper::kMeetingEndsAfter; }
+  bool is_vacant() const { return meeting_silence_ >= keeper::kMeetingEndsAfter; }
   bool vouches_for_backlog(const Ledger& ledger) const;
   Boundary decide_unsure(const Ledger& ledger, bool holds_orders) const;
   bool have_all_left(const Ledger& ledger) const;
@@ -61,7 +61,7 @@ class MeetingBoundary {
   // host.
   keeper::LogEnd keepers_end_;
   bool has_answer_ = false;
-  Duration host_silence_{};
+  Duration meeting_silence_{};
   bool is_dormant_ = false;
   Time unanswered_since_ = kNever;  // since when the keeper has not answered
   Time first_answered_at_ = kNever;

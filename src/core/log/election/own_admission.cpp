@@ -32,7 +32,7 @@ Verdict OwnAdmission::judge_company(const Ledger& ledger, const Entry& join) con
   const Member* rival = doorkeeper_.rival_of(ledger, join);
   if (!rival || !ledger.in_session() || ledger.has_said_goodbye(rival->id) ||
       replica_.store.all_left_at() != 0 ||
-      replica_.keeper.open().view().host_silence >= keeper::kMeetingEndsAfter)
+      replica_.keeper.open().view().meeting_silence >= keeper::kMeetingEndsAfter)
     return Verdict::kAccepted;
   return is_same_account(*ledger.device(rival->id), join) ? Verdict::kAccountPresent
                                                           : Verdict::kNameTaken;

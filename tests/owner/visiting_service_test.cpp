@@ -1,15 +1,12 @@
-#include <gtest/gtest-spi.h>
-
 #include "owner/owned_call.h"
 
-// Known issues. Each test fails once its issue has been fixed.
 namespace lanternhall::story {
 namespace {
 
-using KnownLockout = OwnedCall;
+using AServiceThatKeepsVisiting = OwnedCall;
 
-// Each visit makes the service the host, and the servers count the 30 s from the last host.
-TEST_F(KnownLockout, AServiceThatKeepsVisitingKeepsADeadDevicesAccountInTheMeeting) {
+// Each visit makes the service the host, which must not restart the 30 s that end the meeting.
+TEST_F(AServiceThatKeepsVisiting, KeepsNoDeadDevicesAccountInTheMeeting) {
   grants = {{"laptop", {"bo"}}, {"phone", {"bo"}}};
   call.join("laptop");
   call.join("bot", {.is_service = true});
@@ -24,9 +21,7 @@ TEST_F(KnownLockout, AServiceThatKeepsVisitingKeepsADeadDevicesAccountInTheMeeti
   call.arrive("phone");
   const bool gets_in = call.run_until(
       [&] { return call.is_up("phone") && call.state("phone") == PeerState::kConnected; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(gets_in), "gets_in");
-  call.run_for(40s);
-  if (!gets_in) come_back("phone");
+  EXPECT_TRUE(gets_in);
 }
 
 }  // namespace
