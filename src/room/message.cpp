@@ -56,7 +56,8 @@ class Fields {
   bool has_stray_addressee() const {
     return std::ranges::any_of(std::array{"target", "to", "account"}, [this](const char* key) {
       const auto field = object_.find(key);
-      return field != object_.end() && !field->is_null() && *field != "" && !read_.contains(key);
+      if (field == object_.end() || field->is_null() || read_.contains(key)) return false;
+      return !field->is_string() || !field->get_ref<const std::string&>().empty();
     });
   }
   bool has(const char* key) const { return object_.contains(key); }
