@@ -67,7 +67,9 @@ def test_a_backup_is_restored_and_loses_no_event_that_the_chair_holds(
     wait_until(lambda: "ada" not in laptop.events("state")[-1].get("reopening_waits_for", ["ada"]),
                "the reopening to hold the chair's events")
     laptop.request("reopen", force=True).acked()
-    laptop.wait_for("applied", index=ada.chat().acked()["index"])
+    index = ada.chat().acked()["index"]
+    for peer in laptop, ada:
+        peer.wait_for("applied", index=index)
 
     assert notes["events"][-1] in applied(laptop)
     assert applied(ada)[:len(notes["events"])] == notes["events"]
