@@ -39,6 +39,9 @@ def test_members_go_on_with_every_event_and_the_open_vote(
     ada = sign_in(call, backend, "ada", "u1", role="moderator")
     others = sign_in(call, backend, "cy-phone", "u3"), sign_in(call, backend, "di", "u4")
 
+    for peer in ada, *others:
+        peer.wait_for("applied", index=notes["events"][-1]["index"])
+
     assert applied(ada)[:len(notes["events"])] == notes["events"]
     assert ada.events("history")[-1]["id"] == notes["history"]
     for peer in others:
@@ -67,9 +70,10 @@ def test_a_backup_is_restored_and_loses_no_event_that_the_chair_holds(
     wait_until(lambda: "ada" not in laptop.events("state")[-1].get("reopening_waits_for", ["ada"]),
                "the reopening to hold the chair's events")
     laptop.request("reopen", force=True).acked()
-    index = ada.chat().acked()["index"]
+    # The archive has used the harness's request ids, so a line with one would count as a retry.
+    ada.write(b'{"do":"chat","request":"reopened","text":"we are back"}\n')
     for peer in laptop, ada:
-        peer.wait_for("applied", index=index)
+        peer.wait_for("applied", text="we are back")
 
     assert notes["events"][-1] in applied(laptop)
     assert applied(ada)[:len(notes["events"])] == notes["events"]
