@@ -37,7 +37,7 @@ def test_the_trials_tell_a_page_that_stopped_from_one_that_went_on(
     ada.press("#done")
     is_asked("Lock your screen")
     ada.signal(signal.SIGSTOP)
-    time.sleep(8)
+    time.sleep(10)  # the page has measured a stop as up to 2 s shorter than it was
     ada.signal(signal.SIGCONT)
     ada.press("#done")
     is_asked("Switch to an app")
